@@ -199,8 +199,10 @@ func (s *Server) openLogStore(ctx context.Context, disk logstore.DiskIdentity) (
 	s.segments, err = logstore.Open(logstore.Config{
 		FS: s.config.FS, WakeupMode: s.config.WakeupMode, Directory: filepath.Join(s.config.DataDirectory, logDirectoryName),
 		SealLease: s.leases.SealLease, Disk: disk,
-		ListOpenReplicas: func() ([]logstore.OpenReplica, error) { return wal.ListOpenReplicas(ctx, s.metastore.GetKV(), disk.ID) },
-		ProcessID:        s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes, CacheBytes: s.config.EngineBytes / 2,
+		ListOpenReplicas: func() ([]logstore.OpenReplica, error) {
+			return wal.ListOpenReplicas(ctx, s.metastore.GetKV(), s.config.Record.Name, disk.ID)
+		},
+		ProcessID: s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes, CacheBytes: s.config.EngineBytes / 2,
 	})
 	if err != nil {
 		return err

@@ -15,9 +15,10 @@ type Appender interface {
 }
 
 // NewAppender takes ownership of file. It calls File.Sync after each write, except where
-// a direct write is known to be durable by itself.
-func NewAppender(file File) Appender {
-	if direct, err := newDirectAppender(file); err == nil {
+// a direct write is known to be durable by itself. To test that, it may overwrite the
+// first block with probeData and zeros.
+func NewAppender(file File, probeData []byte) Appender {
+	if direct, err := newDirectAppender(file, probeData); err == nil {
 		return direct
 	}
 	return &cachedAppender{File: file}

@@ -27,7 +27,7 @@ type directAppender struct {
 	tailBytes   int
 }
 
-func newDirectAppender(file File) (Appender, error) {
+func newDirectAppender(file File, probeData []byte) (Appender, error) {
 	opened, isOSFile := file.(osFile)
 	if !isOSFile {
 		return nil, errors.ErrUnsupported
@@ -45,9 +45,10 @@ func newDirectAppender(file File) (Appender, error) {
 	var status unix.Statfs_t
 	err = errors.Join(unix.Fstatfs(int(opened.Fd()), &status), opened.setFlags(unix.O_DIRECT))
 	if err == nil {
-		zeros := allocateAligned(BlockBytes)
+		block := allocateAligned(BlockBytes)
+		copy(block, probeData)
 		err = checkDirectSync(uint32(status.Type), func(flags uint32) unix.Errno {
-			_, errno := thread.writeAt(opened.Fd(), zeros, 0, flags)
+			_, errno := thread.writeAt(opened.Fd(), block, 0, flags)
 			return errno
 		})
 	}

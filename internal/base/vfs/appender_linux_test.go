@@ -55,7 +55,7 @@ func TestAppenderSyncsExplicitlyOnAnotherFileSystem(t *testing.T) {
 		t.Skip(err)
 	}
 	defer os.RemoveAll(directory)
-	appender := vfs.NewAppender(writeFile(t, vfs.OS{}, filepath.Join(directory, "journal"), nil))
+	appender := vfs.NewAppender(writeFile(t, vfs.OS{}, filepath.Join(directory, "journal"), nil), nil)
 	defer appender.Close()
 	require.False(t, vfs.IsDirect(appender))
 	require.NoError(t, appender.AppendDurably([]byte("unaligned"), vfs.BlockBytes))
@@ -67,10 +67,10 @@ func TestAppenderWaitsForTheWritesOfAFormerOne(t *testing.T) {
 	formerFile := writeFile(t, vfs.OS{}, path, nil)
 	duplicate, err := unix.Dup(int(formerFile.(interface{ Fd() uintptr }).Fd()))
 	require.NoError(t, err)
-	require.NoError(t, vfs.NewAppender(formerFile).Close())
+	require.NoError(t, vfs.NewAppender(formerFile, nil).Close())
 
 	file, opened := writeFile(t, vfs.OS{}, path, nil), make(chan vfs.Appender, 1)
-	go func() { opened <- vfs.NewAppender(file) }()
+	go func() { opened <- vfs.NewAppender(file, nil) }()
 	time.Sleep(200 * time.Millisecond)
 	require.Empty(t, opened)
 	require.NoError(t, unix.Close(duplicate))
@@ -80,7 +80,7 @@ func TestAppenderWaitsForTheWritesOfAFormerOne(t *testing.T) {
 // The limit on the file size first shortens a write, and then fails its remainder.
 func TestAppenderReportsAShortWrite(t *testing.T) {
 	const limitBytes = 7 << 20
-	appender := vfs.NewAppender(writeFile(t, vfs.OS{}, filepath.Join(t.TempDir(), "journal"), nil))
+	appender := vfs.NewAppender(writeFile(t, vfs.OS{}, filepath.Join(t.TempDir(), "journal"), nil), nil)
 	defer appender.Close()
 	var previous syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &previous))

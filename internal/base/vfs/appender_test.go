@@ -24,7 +24,7 @@ func checkAppends(t *testing.T, disk vfs.FS) {
 	directory := t.TempDir()
 	require.NoError(t, disk.CreateDirectory(directory))
 	path := filepath.Join(directory, "journal")
-	appender := vfs.NewAppender(writeFile(t, disk, path, bytes.Repeat([]byte{0xff}, 1<<20)))
+	appender := vfs.NewAppender(writeFile(t, disk, path, bytes.Repeat([]byte{0xff}, 1<<20)), []byte("probe"))
 	source := rand.NewChaCha8([32]byte{})
 	var expected []byte
 	for index, sizeBytes := range []int{1, 4094, 1, 4096, 300, 5000, 7, 7, 7, 200 << 10, 9<<20 + 1, 300, 4 << 20, 1} {

@@ -20,4 +20,4 @@ func (osFile) DropCache(_, _ int64) {}
 // OpenUncachedFile implements FS. Only Linux has O_DIRECT, so reads are cached.
 func (o OS) OpenUncachedFile(path string) (Reader, error) { return o.OpenReadOnlyFile(path) }
 
-func newDirectAppender(File) (Appender, error) { return nil, errors.ErrUnsupported }
+func newDirectAppender(File, []byte) (Appender, error) { return nil, errors.ErrUnsupported }

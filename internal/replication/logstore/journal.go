@@ -204,12 +204,9 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 		return 0, nil
 	}
 	if w.file == nil {
-		w.closeFile()
-		file, handle, err := w.store.startFile()
-		if err != nil {
+		if err := w.openNextFile(); err != nil {
 			return 0, err
 		}
-		w.file, w.appender, w.offset, w.sizeBytes = file, vfs.NewAppender(handle), 0, file.sizeBytes
 	}
 	for _, pending := range w.group.appends {
 		if pending.span.GetSize() > 0 {
@@ -229,6 +226,17 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 		data = data[markerBytes:] // The previous group has written it as its end mark.
 	}
 	return offset, w.appender.AppendDurably(data, paddedEnd)
+}
+
+func (w *journalWriter) openNextFile() error {
+	w.closeFile()
+	file, handle, err := w.store.startFile()
+	if err != nil {
+		return err
+	}
+	endMark := binary.LittleEndian.AppendUint64(nil, file.marker) // A first block without one would count as damage.
+	w.file, w.appender, w.offset, w.sizeBytes = file, vfs.NewAppender(handle, endMark), 0, file.sizeBytes
+	return nil
 }
 
 func roundUp(offset, alignment int64) int64 { return (offset + alignment - 1) / alignment * alignment }

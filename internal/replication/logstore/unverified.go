@@ -59,12 +59,16 @@ func findDamage(file *journalFile, data []byte, entries []scannedEntry) (_ fileD
 	return damage, isDamaged
 }
 
-// countDamagedBytes returns fileDamage.sizeBytes. If the end mark is missing, all of data may have had entries.
+// maxTruncatedBytes exceeds the size of any file. A smaller estimate would let a copy of only some
+// of the missing records pass the unverified end.
+const maxTruncatedBytes = 1 << 40
+
+// countDamagedBytes returns fileDamage.sizeBytes. If the end mark is missing, the file may have had any length.
 func countDamagedBytes(data []byte, entries []scannedEntry) int64 {
 	if len(entries) == 0 && isUnwritten(data) {
 		return 0
 	}
-	endOffset := int64(len(data)) + markerBytes // A file that is truncated after an entry lacks at least its end mark.
+	endOffset := int64(len(data)) + maxTruncatedBytes
 	damagedBytes := endOffset
 	for index, found := range entries {
 		padding := data[found.offset+markerBytes : min(roundUp(found.offset+entryHeaderBytes, vfs.BlockBytes), int64(len(data)))]

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
 
 // testEntryBytes is the size of an entry with one record of 100 payload bytes.
@@ -203,4 +205,30 @@ func TestRecycledFileIsUndamagedBeforeItsFirstWrite(t *testing.T) {
 
 	s.overwriteFile(recycledPath, 0, make([]byte, testEntryBytes))
 	require.Equal(t, []uint64{2}, s.restartAndListUnverifiedLogs())
+}
+
+// On ext4, XFS and Btrfs, the appender writes a block before the first entry.
+func TestOpenedFileIsUndamagedBeforeItsFirstWrite(t *testing.T) {
+	for name, isRecycled := range map[string]bool{"new": false, "recycled": true} {
+		t.Run(name, func(t *testing.T) {
+			config := newTestConfig(vfs.OS{})
+			config.Directory = t.TempDir()
+			config.ListOpenReplicas = func() ([]OpenReplica, error) { return []OpenReplica{{Incarnation: 1, ProcessID: 1}}, nil }
+			store, err := Open(config)
+			require.NoError(t, err)
+			require.NoError(t, store.ProbeDisk(t.Context()))
+			require.NoError(t, store.Close())
+			if isRecycled {
+				store.files, store.spareFiles = nil, store.files
+			}
+			writer := journalWriter{store: store}
+			require.NoError(t, writer.openNextFile())
+			writer.closeFile()
+
+			store, err = Open(config)
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
+			require.Zero(t, store.inspectLog(1, false).UnverifiedEndPosition)
+		})
+	}
 }

@@ -135,7 +135,7 @@ func (c *testCluster) startNode(node *testNode) {
 			if c.ignoresUnattributedDamage {
 				return nil, nil
 			}
-			return ListOpenReplicas(c.Context(), c.metadata.GetKV(), disk.ID)
+			return ListOpenReplicas(c.Context(), c.metadata.GetKV(), node.name, disk.ID)
 		},
 	})
 	require.NoError(c, err)

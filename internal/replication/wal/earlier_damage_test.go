@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
@@ -22,6 +23,36 @@ func TestEarlierJournalDamageBlocksNoLaterLog(t *testing.T) {
 		c.declareGone(c.nodes[1:]...)
 		time.Sleep(time.Second) // The connections of the earlier recovery end.
 		require.Len(c, laterLog.requireRecovery(), 10)
+	})
+}
+
+// A writer of release 0.4.0 stores no disk ids, and its peers outlive the start that sees the damage.
+func TestEarlierJournalDamageBlocksNoLaterSegmentWithoutDiskIDs(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log, damaged := c.crashAfterTenRecords(), c.nodes[0]
+		updateMembers := func(update func(member *pb.SegmentReplica)) {
+			state, err := c.coordinator.getState(c.Context(), log.incarnation)
+			require.NoError(c, err)
+			for _, member := range state.OpenSegments[0].Replicas {
+				update(member)
+			}
+			_, _, err = c.coordinator.swapState(c.Context(), log.incarnation, state)
+			require.NoError(c, err)
+		}
+		updateMembers(func(member *pb.SegmentReplica) { member.DiskId = 0 })
+		c.zeroJournal(damaged, 10*testEntryBytes, testEntryBytes) // the end mark
+		c.startNode(damaged)
+		c.declareGone(c.nodes[1:]...)
+		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+
+		updateMembers(func(member *pb.SegmentReplica) {
+			if member.ServerId == damaged.record.Id {
+				member.ProcessId = damaged.record.ProcessId
+			}
+		})
+		c.restartNode(damaged, nil)
+		time.Sleep(time.Second) // The former connection ends.
+		require.Len(c, log.requireRecovery(), 10)
 	})
 }
 

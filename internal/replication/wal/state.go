@@ -181,7 +181,15 @@ func IsServerReferenced(ctx context.Context, environment Environment, serverID u
 }
 
 // ListOpenReplicas implements logstore.Config.ListOpenReplicas.
-func ListOpenReplicas(ctx context.Context, kv metastore.KV, diskID uint64) (replicas []logstore.OpenReplica, err error) {
+func ListOpenReplicas(ctx context.Context, kv metastore.KV, serverName string, diskID uint64) (replicas []logstore.OpenReplica, err error) {
+	servers, err := metastore.NewStore(kv).ListServers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the servers: %w", err)
+	}
+	isOtherServer := map[uint64]bool{}
+	for _, server := range servers {
+		isOtherServer[server.Id] = server.Name != serverName
+	}
 	entries, _, err := metastore.ListEntries(ctx, kv, statePrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list the log states: %w", err)
@@ -194,7 +202,7 @@ func ListOpenReplicas(ctx context.Context, kv metastore.KV, diskID uint64) (repl
 		}
 		for _, segment := range state.OpenSegments {
 			for _, member := range segment.Replicas {
-				if member.DiskId == 0 || member.DiskId == diskID {
+				if !isOtherServer[member.ServerId] && (member.DiskId == 0 || member.DiskId == diskID) {
 					replicas = append(replicas, logstore.OpenReplica{Incarnation: incarnation, ProcessID: member.ProcessId, ClosedPosition: state.ClosedPosition})
 				}
 			}

@@ -324,7 +324,7 @@ func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
 		return false
 	}
 	isIntact := func(serverID uint64) bool {
-		// An unverified end is a lower bound: a truncated journal may have had records beyond the other copies.
+		// In a file of release 0.4.0, an unverified end is a lower bound: it may have had records beyond the other copies.
 		verifiedEnd := min(gap, r.inventories[serverID].Synced.FindGap(r.state.ClosedPosition))
 		hasUnverifiedEntry := r.inventories[serverID].UnverifiedEndPosition > verifiedEnd
 		return !hasLaterRecords(serverID) && !hasUnverifiedEntry && !slices.Contains(r.corruptIDs, serverID)

@@ -30,8 +30,23 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"a journal file that ends with an entry is damaged",
-		"replication/logstore/unverified.go", "int64(len(data)) + markerBytes", "int64(len(data))",
+		"replication/logstore/unverified.go", "int64(len(data)) + maxTruncatedBytes", "int64(len(data))",
 		"replication/wal", "TruncatedJournals",
+	},
+	{
+		"no partial copy passes the unverified end of a truncated journal",
+		"replication/logstore/unverified.go", "maxTruncatedBytes = 1 << 40", "maxTruncatedBytes = markerBytes",
+		"replication/wal", "PartialCopyHidesNoTruncatedJournal",
+	},
+	{
+		"the processes of other servers keep no unverified end",
+		"replication/wal/state.go", "server.Name != serverName", "false",
+		"replication/wal", "NoLaterSegmentWithoutDiskIDs",
+	},
+	{
+		"a member without a disk id keeps the unverified end of its server",
+		"replication/wal/state.go", "member.DiskId == 0 || member.DiskId == diskID", "member.DiskId == diskID",
+		"replication/wal", "NoLaterSegmentWithoutDiskIDs",
 	},
 	{
 		"a record after a damaged entry header is an unverified end",
