@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** The fix of [L91](bug-L91-start-of-a-hold-is-approximate.md) keeps a part's TTL clock if the part records the current hold. Release 0.4.0 records none, so the clock advanced to the estimated start of the hold.
 - **Fix:** A part without a recorded hold counts as cut during the current one if its snapshot's time is in that hold.
 - **Test:** `TestSnapshotOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire`. On real processes, each instant after the snapshot then had all its rows, at each stage of the upgrade.
-- **Limit:** Backups remain, as [W98](bug-W98-hold-of-an-earlier-release.md).
+- **Elsewhere:** Backups had the same mistake, as [W101](bug-W101-backup-of-an-earlier-release-in-a-hold.md).

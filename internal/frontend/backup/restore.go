@@ -207,6 +207,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		if err := checkClockLead(j.getTimestampMark(), snapshot.UnixMicroseconds); exists && err != nil {
 			return err
 		}
+		if err := j.inferExpiryHolds(ctx); err != nil {
+			return err
+		}
 		if err := j.importSnapshot(ctx, snapshot); err != nil {
 			return fmt.Errorf("backup %s: %w; no table was changed", formatID(j.manifest), err)
 		}

@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+)
+
+func (f fixture) restartCoordinator(clockOffset time.Duration) {
+	f.cluster.KillCoordinator("coordinator-1")
+	f.cluster.GetClock("coordinator-1").SetOffset(clockOffset)
+	f.cluster.StartCoordinator("coordinator-1")
+	time.Sleep(20 * time.Second)
+}
+
+// removeRecordedHolds rewrites the backups and segments without the fields that release 0.4.0 lacks.
+func (f fixture) removeRecordedHolds() {
+	for _, stored := range f.listObjects(completeDirectory) {
+		manifest, err := readManifest(f.Context(), f.store, stored)
+		require.NoError(f, err)
+		for _, part := range manifest.Parts {
+			part.Manifest.HoldTime = 0
+		}
+		require.NoError(f, writeManifest(f.Context(), f.store, completeDirectory, manifest))
+	}
+	tree, err := listSegments(f.Context(), f.store)
+	require.NoError(f, err)
+	for _, stored := range tree {
+		header, entries, err := readSegment(f.Context(), f.store, stored)
+		require.NoError(f, err)
+		header.ExpiryHolds, header.Definition = nil, nil
+		content, err := encodeSegment(header, entries)
+		require.NoError(f, err)
+		require.NoError(f, writeBytes(f.Context(), f.store, stored.Name, content))
+	}
+}
+
+func TestBackupOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setSourceTTL(30 * time.Second)
+		f.restartCoordinator(time.Hour)
+		backupID := f.createBackup().ID
+		f.coverPastInstants()
+		f.removeRecordedHolds()
+		expected := f.scanRows(sourceName)
+		require.Len(f, expected, rowCount)
+		assert.Equal(f, expected, f.restoreAndPurge(RestoreOptions{ID: backupID}), "the backup")
+		assert.Equal(f, expected, f.restoreAndPurge(RestoreOptions{}), "the latest state")
+		assert.Equal(f, expected, f.restoreAndPurge(RestoreOptions{ShouldRemoveTTL: true}), "the latest state without TTL")
+		assert.Equal(f, expected, f.restoreRows(sourceName, RestoreOptions{ID: backupID, MayReplaceRows: true}), "a key range")
+	})
+}
+
+func TestSegmentsOfAnEarlierReleaseWithoutABackupOfTheirHoldAreRefused(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setSourceTTL(30 * time.Second)
+		f.coverPastInstants()
+		f.restartCoordinator(time.Hour)
+		f.coverPastInstants()
+		require.NoError(f, f.store.DeleteObject(f.Context(), f.listObjects(completeDirectory)[1].Name))
+		f.removeRecordedHolds()
+		expected := f.scanRows(sourceName)
+		require.Len(f, expected, rowCount)
+		_, err := Restore(f.Context(), f.client, "refused", f.store, RestoreOptions{})
+		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
+		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true})
+		require.NoError(f, err)
+		assert.True(f, restored.MayHaveExpiredCells)
+		assert.Equal(f, expected, f.scanRows("latest"))
+	})
+}
+
+func TestBackupThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setFamily(client.Family{Name: "short", TTL: 30 * time.Second})
+		f.restartCoordinator(2 * time.Hour)
+		f.coverPastInstants()
+		f.stepClusterTime(0)
+		time.Sleep(20 * time.Second)
+		_, err := f.table.Mutate(f.Context(), client.NewMutation(formatKey(1)).SetAt("short", "q", time.Now().UnixMicro(), nil))
+		require.NoError(f, err)
+		created := f.createBackup()
+		require.Greater(f, time.Until(created.Time), time.Hour)
+		time.Sleep(2 * time.Minute)
+		f.restartCoordinator(3 * time.Hour)
+		require.Equal(f, f.scanRows(sourceName), f.restoreAndPurge(RestoreOptions{ID: created.ID}))
+	})
+}
