@@ -9,3 +9,5 @@ Status: open. `TestThreeMachinesWithSpaceAcceptWritesBesideAFullRack` is expecte
 **Cause.** A write needs three copies, and since the fix of [L10](bug-L10-full-rack.md) two racks.
 
 **Why it stays.** A full disk cannot store a copy. So an accepted write would have fewer than three, or all in one rack, whose loss must lose no data. 0.4.0 accepted the latter, and lost it. Using the full rack's reserve only delays the refusal, and takes the space that deletions need.
+
+**Moves wait too,** because they need a flush. Seed 1248 of the cluster's simulation at 2e47de8a, with `REGIONDB_FAULTS=power_loss_of_all,empty_disk,failing_disk,corrupt_file,full_disk`, fails for that reason. A move began before the only disk of the second rack filled, and completed 40 ms after its 30 s without space. The checker exempts only snapshots, restores and backups from that time, and is unchanged.
