@@ -59,7 +59,7 @@ func findDamage(file *journalFile, data []byte, entries []scannedEntry) (_ fileD
 	return damage, isDamaged
 }
 
-// maxTruncatedBytes exceeds the size of any file. A smaller estimate would let a copy of only some
+// maxTruncatedBytes exceeds the size of any file and of any log's tail. A smaller estimate would let a copy of only some
 // of the missing records pass the unverified end.
 const maxTruncatedBytes = 1 << 40
 
@@ -185,13 +185,16 @@ func (s *Store) findUnverifiedEnds(damages []fileDamage, replicas []OpenReplica)
 	for _, damage := range damages {
 		for _, damaged := range damage.entries {
 			raiseEnd(damaged.incarnation, damaged.declaredEnd)
-			// A damaged damage record never matches, because all entries of its log start at position 0.
+			// A damage record with an intact header never matches, because all entries of its log start at position 0.
 			if slices.Contains(expectedStarts, logPosition{damaged.incarnation, damaged.span.End}) {
 				damage.sizeBytes -= damaged.enclosedBytes
 			}
 		}
 		unattributedBytes += max(damage.sizeBytes, 0)
 		for _, orphan := range damage.orphans {
+			if orphan.salt == computeSalt(probeIncarnation, 0) { // A damage record, whichever log its header names.
+				unattributedBytes += int64(orphan.sizeBytes)
+			}
 			for _, start := range slices.Concat(expectedStarts, orphan.listSimilarPositions()) {
 				if computeSalt(start.incarnation, start.position) == orphan.salt {
 					raiseEnd(start.incarnation, start.position+orphan.sizeBytes)
@@ -200,8 +203,9 @@ func (s *Store) findUnverifiedEnds(damages []fileDamage, replicas []OpenReplica)
 		}
 	}
 	if unattributedBytes > 0 {
+		// Their count bounds no end: they may have been a damage record, or records above a gap.
 		for _, start := range expectedStarts {
-			raiseEnd(start.incarnation, start.position+uint64(unattributedBytes))
+			raiseEnd(start.incarnation, start.position+maxTruncatedBytes)
 		}
 	}
 	return ends

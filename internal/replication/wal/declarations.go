@@ -61,11 +61,12 @@ func (c *copySet) listUnacceptedServers(declared declarations, serverIDs []uint6
 }
 
 // isDiskReplaced reports whether the server of member has answered from another data directory
-// than that of member. stateRevision is that of a state that lists member.
-func (c *copySet) isDiskReplaced(member *pb.SegmentReplica, stateRevision int64) bool {
-	disk := c.inventories[member.ServerId].Disk
+// than that of member, or from one that may be newer than a member without a disk id.
+func (r *tailRecovery) isDiskReplaced(member *pb.SegmentReplica) bool {
+	disk := r.inventories[member.ServerId].Disk
 	if member.DiskId == 0 { // The writer or the replica ran release 0.4.0 or earlier.
-		return disk.CreationRevision != 0 && disk.CreationRevision >= stateRevision
+		// With an undecided tail, stateRevision is that of a recovery, which may have followed the replacement.
+		return disk.CreationRevision != 0 && (disk.CreationRevision >= r.stateRevision || r.state.UndecidedTail != nil)
 	}
 	return disk.ID != 0 && disk.ID != member.DiskId
 }

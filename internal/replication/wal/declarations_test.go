@@ -24,6 +24,36 @@ func (c *testCluster) declareGone(nodes ...*testNode) {
 	c.publishDirectory()
 }
 
+func TestUndecidedTailHidesNoReplacedDisk(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log, full := c.crashAfterTenRecords(), c.nodes[1]
+		state, err := c.coordinator.getState(c.Context(), log.incarnation)
+		require.NoError(c, err)
+		for _, member := range state.OpenSegments[0].Replicas {
+			member.DiskId = 0 // as a writer of release 0.4.0 stores it
+		}
+		_, _, err = c.coordinator.swapState(c.Context(), log.incarnation, state)
+		require.NoError(c, err)
+		full.disk = memfs.New()
+		full.disk.SetCapacity(0)
+		for _, node := range c.nodes {
+			c.startNode(node)
+		}
+		require.NoError(c, log.recoverLog())
+		require.NotNil(c, log.getStoredState().UndecidedTail)
+
+		originalDisk := c.nodes[0].disk.Clone()
+		c.restartNode(c.nodes[0], memfs.New())
+		c.restartNode(c.nodes[2], memfs.New())
+		full.disk.SetCapacity(1 << 40)
+		time.Sleep(time.Second) // The former connections end.
+		c.requireAwaited(log.recoverLog(), c.nodes...)
+		c.restartNode(c.nodes[0], originalDisk)
+		time.Sleep(time.Second)
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
 func TestAnswersFromThreeNewDisksDecideNothing(t *testing.T) {
 	for name, hasDiskIDs := range map[string]bool{"current writer": true, "writer of release 0.4.0": false} {
 		t.Run(name, func(t *testing.T) {

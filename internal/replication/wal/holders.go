@@ -40,7 +40,7 @@ func CountRemainingCopies(ctx context.Context, environment Environment, incarnat
 		if slices.ContainsFunc(listReplicaIDs(segment.Replicas), isGone) {
 			isDamaged := hasAllSegments && tail.mayLackDamagedRecord(segment)
 			minCount = min(minCount, len(slices.DeleteFunc(slices.Clone(segment.Replicas), func(member *pb.SegmentReplica) bool {
-				return isGone(member.ServerId) || copies.isDiskReplaced(member, state.revision) || isDamaged && copies.hasAnswered(member.ServerId)
+				return isGone(member.ServerId) || tail.isDiskReplaced(member) || isDamaged && copies.hasAnswered(member.ServerId)
 			})))
 		}
 	}

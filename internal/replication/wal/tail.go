@@ -307,7 +307,7 @@ func (r *tailRecovery) hasOriginalCopy(segment *pb.OpenSegment) bool {
 // listOriginalServers returns the members of segment that have answered from the disks to which they appended.
 func (r *tailRecovery) listOriginalServers(segment *pb.OpenSegment) []uint64 {
 	return listReplicaIDs(slices.DeleteFunc(slices.Clone(segment.Replicas), func(member *pb.SegmentReplica) bool {
-		return !r.hasAnswered(member.ServerId) || r.isDiskReplaced(member, r.stateRevision)
+		return !r.hasAnswered(member.ServerId) || r.isDiskReplaced(member)
 	}))
 }
 
@@ -336,7 +336,7 @@ func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
 func (r *tailRecovery) listLackingServers() (serverIDs []uint64) {
 	for _, segment := range r.state.OpenSegments {
 		for _, member := range segment.Replicas {
-			if r.isDiskReplaced(member, r.stateRevision) || slices.Contains(r.corruptIDs, member.ServerId) {
+			if r.isDiskReplaced(member) || slices.Contains(r.corruptIDs, member.ServerId) {
 				serverIDs = append(serverIDs, member.ServerId)
 			}
 		}

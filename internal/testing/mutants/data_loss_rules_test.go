@@ -10,8 +10,13 @@ var dataLossMutants = []mutant{
 	},
 	{
 		"answers from new disks do not end a log whose segments name no disk",
-		"replication/wal/declarations.go", "disk.CreationRevision >= stateRevision", "false",
+		"replication/wal/declarations.go", "disk.CreationRevision >= r.stateRevision", "false",
 		"replication/wal", "AnswersFromThreeNewDisks",
+	},
+	{
+		"the revision of an undecided tail dates no disk",
+		"replication/wal/declarations.go", " || r.state.UndecidedTail != nil", "",
+		"replication/wal", "UndecidedTailHidesNoReplacedDisk",
 	},
 	{
 		"a declaration that accepts no loss drops no record",

@@ -84,6 +84,16 @@ var recoveryMutants = []mutant{
 		"replication/wal", "ZeroedLastEntry",
 	},
 	{
+		"the size of damage that names no log bounds no unverified end",
+		"replication/logstore/unverified.go", "start.position+maxTruncatedBytes", "start.position+uint64(unattributedBytes)",
+		"replication/logstore", "DamageRecordLowersNoUnverifiedEnd",
+	},
+	{
+		"a damage record whose header names an open log concerns every log",
+		"replication/logstore/unverified.go", "orphan.salt == computeSalt(probeIncarnation, 0)", "false",
+		"replication/logstore", "DamageRecordLowersNoUnverifiedEnd",
+	},
+	{
 		"a record at the start of an open segment is an unverified end",
 		"replication/logstore/unverified.go", "logPosition{replica.Incarnation, replica.ClosedPosition}", "logPosition{replica.Incarnation, replica.ClosedPosition + 1}",
 		"replication/logstore", "DamagedHeaderHidesNoLastEntry",
