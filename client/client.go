@@ -73,7 +73,7 @@ func openClient(config Config, cluster *knownCluster) (*Client, error) {
 			return nil, fmt.Errorf("open client: seed %q is not host:port: %w", seed, ErrInvalid)
 		}
 	}
-	network := cmp.Or[Network](config.Network, transport.TCP{LimitsUnsentBytes: true})
+	network := cmp.Or[Network](config.Network, transport.ClientTCP)
 	if config.TLS != nil {
 		network = &transport.ResumingTLS{TLS: transport.TLS{Base: network, DialConfig: config.TLS}}
 	}

@@ -45,7 +45,7 @@ func (d *delegatedClients) getClient(identity transport.Identity) (*client.Clien
 		return existing, nil
 	}
 	config := d.config
-	network := cmp.Or[client.Network](config.Network, transport.TCP{LimitsUnsentBytes: true})
+	network := cmp.Or[client.Network](config.Network, transport.ClientTCP)
 	if config.TLS != nil {
 		network = transport.TLS{Base: network, DialConfig: config.TLS}
 	}

@@ -86,7 +86,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		GetCPUTime:    processors.GetCPUTime,
 		GetRunDelay:   processors.GetRunDelay,
 		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
-		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
+		ClientNetwork: process.credentials.NewClientNetwork(transport.ClientTCP),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
 		Datagrams:     transport.UDP{},
 		FS:            vfs.OS{}, WakeupMode: wakeup.Poller, Clock: process.clock, Logger: process.logger, Supervision: process.prepareSupervision(),

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -10,18 +11,17 @@ const (
 	tcpRTOMaxMilliseconds = 44 // TCP_RTO_MAX_MS, since Linux 6.15
 
 	maxRetransmissionIntervalMilliseconds = 1000
-	unacknowledgedTimeoutMilliseconds     = 3000
 
 	maxUnsentBytes = 128 << 10
 )
 
 // limitRetransmission bounds the time for which a connection stays stalled
 // after a partition heals: it retransmits at least once a second, and fails
-// after three seconds without an acknowledgment, so that its user redials.
+// after timeout without an acknowledgment, so that its user redials.
 // A kernel that lacks an option keeps its default.
-func limitRetransmission(descriptor uintptr) {
+func limitRetransmission(descriptor uintptr, timeout time.Duration) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, maxRetransmissionIntervalMilliseconds)
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unacknowledgedTimeoutMilliseconds)
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
 // limitUnsentBytes does not limit the bytes in flight.

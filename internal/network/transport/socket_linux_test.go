@@ -2,6 +2,7 @@ package transport
 
 import (
 	"io"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -81,4 +82,41 @@ func TestBlockedConnectionHoldsFewUnsentBytes(t *testing.T) {
 		t.Skipf("the kernel does not report unsent bytes: %v", err)
 	}
 	require.LessOrEqual(t, unsentBytes, 256<<10)
+}
+
+func TestClientConnectionOutlastsAClosedWindow(t *testing.T) {
+	const pauseDuration = 4500 * time.Millisecond
+	listener, err := ClientTCP.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var senders, receivers []net.Conn
+	for _, isUpload := range []bool{true, false} {
+		sender, err := ClientTCP.Dial(t.Context(), listener.Addr().String())
+		require.NoError(t, err)
+		defer sender.Close()
+		receiver, err := listener.Accept()
+		require.NoError(t, err)
+		defer receiver.Close()
+		if !isUpload {
+			sender, receiver = receiver, sender
+		}
+		senders, receivers = append(senders, sender), append(receivers, receiver)
+	}
+
+	data, startTime := make([]byte, 32<<20), time.Now()
+	for _, sender := range senders {
+		go func() {
+			defer sender.Close()
+			_, _ = sender.Write(data) // The receiver reports a failure.
+		}()
+	}
+	time.Sleep(pauseDuration)
+	for _, receiver := range receivers {
+		byteCount, err := io.Copy(io.Discard, receiver)
+		if duration := time.Since(startTime); byteCount < int64(len(data)) && duration >= 6*time.Second {
+			t.Skipf("the receiver was delayed: its pause of %v may have taken %v", pauseDuration, duration)
+		}
+		require.NoError(t, err)
+		require.EqualValues(t, len(data), byteCount)
+	}
 }

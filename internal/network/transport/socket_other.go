@@ -5,10 +5,11 @@ package transport
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // limitRetransmission keeps the defaults: the options exist only on Linux.
-func limitRetransmission(uintptr) {}
+func limitRetransmission(uintptr, time.Duration) {}
 
 // limitUnsentBytes keeps the default.
 func limitUnsentBytes(uintptr) {}

@@ -16,6 +16,11 @@ const (
 	keepAliveIdle = 10 * time.Second
 	// writeRetryInterval is the longest time for which a blocked Write leaves free space in the send buffer unused.
 	writeRetryInterval = 50 * time.Millisecond
+	// A connection fails if its peer accepts no sent data for unacknowledgedTimeout, so that its user redials.
+	unacknowledgedTimeout = 3 * time.Second
+	// slowPeerTimeout replaces it with TCP.AllowsSlowPeer. The kernel also counts the time for which a live
+	// peer's window is closed, so it exceeds the 5 s in which a server demands progress of a client.
+	slowPeerTimeout = 6 * time.Second
 )
 
 // TCP is the plaintext network of the operating system.
@@ -25,27 +30,42 @@ type TCP struct {
 	// LimitsUnsentBytes keeps few unsent bytes in the kernel for a dialed connection, so that the end
 	// of a write is close to the peer's receipt of it.
 	LimitsUnsentBytes bool
+	// AllowsSlowPeer selects slowPeerTimeout, for dialed and accepted connections.
+	AllowsSlowPeer bool
+}
+
+// ClientTCP is the network of both ends of a connection between a client and a server.
+var ClientTCP = TCP{LimitsUnsentBytes: true, AllowsSlowPeer: true}
+
+func (t TCP) getUnacknowledgedTimeout() time.Duration {
+	if t.AllowsSlowPeer {
+		return slowPeerTimeout
+	}
+	return unacknowledgedTimeout
 }
 
 // Listen implements Network.
-func (TCP) Listen(address string) (net.Listener, error) {
+func (t TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: keepAliveIdle}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return tcpListener{listener}, nil
+	return tcpListener{listener, t.getUnacknowledgedTimeout()}, nil
 }
 
-type tcpListener struct{ net.Listener }
+type tcpListener struct {
+	net.Listener
+	unacknowledgedTimeout time.Duration
+}
 
 func (l tcpListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return newTCPConn(conn.(*net.TCPConn), false)
+	return newTCPConn(conn.(*net.TCPConn), l.unacknowledgedTimeout, false)
 }
 
 // tcpConn makes its non-blocking system calls itself. The path through RawConn has four more
@@ -61,7 +81,7 @@ type tcpConn struct {
 	writeDeadline time.Time
 }
 
-func newTCPConn(conn *net.TCPConn, limitsUnsentBytes bool) (_ net.Conn, err error) {
+func newTCPConn(conn *net.TCPConn, timeout time.Duration, limitsUnsentBytes bool) (_ net.Conn, err error) {
 	c := &tcpConn{TCPConn: conn}
 	if c.raw, err = conn.SyscallConn(); err == nil {
 		err = c.raw.Control(func(descriptor uintptr) { c.descriptor = descriptor })
@@ -69,7 +89,7 @@ func newTCPConn(conn *net.TCPConn, limitsUnsentBytes bool) (_ net.Conn, err erro
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	limitRetransmission(c.descriptor)
+	limitRetransmission(c.descriptor, timeout)
 	if limitsUnsentBytes {
 		limitUnsentBytes(c.descriptor)
 	}
