@@ -1,10 +1,17 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestBackupsContinueAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
@@ -34,5 +41,118 @@ func TestBackupsContinueAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
 		require.Equal(f, newest.ID, restored.ID)
 		require.Len(f, f.scanRows("latest"), rowCount)
 		require.Equal(f, f.scanRows(sourceName), f.scanRows("latest"))
+	})
+}
+
+// followUntilAfterExpiry returns a state in which a cell has expired, and a cluster whose time precedes that expiry.
+func (f fixture) followUntilAfterExpiry() (expired tableState, standby fixture) {
+	standby = startCluster(f.T, f.store)
+	standby.stepClusterTime(-40 * time.Second)
+	f.setFamily(client.Family{Name: "short", TTL: time.Minute})
+	f.coverPastInstants()
+	f.putCell(f.table, 1, "short", "expired")
+	time.Sleep(62 * time.Second)
+	expired = f.recordState()
+	f.coverPastInstants()
+	return expired, standby
+}
+
+func TestClusterWithAnEarlierTimeRefusesAStateWithAnExpiredCell(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		expired, standby := f.followUntilAfterExpiry()
+		_, err := Restore(f.Context(), standby.client, "refused", f.store, RestoreOptions{At: expired.instant})
+		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
+		restored, err := Restore(f.Context(), standby.client, "without_ttl", f.store, RestoreOptions{ShouldRemoveTTL: true})
+		require.NoError(f, err)
+		assert.True(f, restored.MayHaveExpiredCells)
+
+		standby.restoreRows(sourceName, RestoreOptions{})
+		require.NoError(f, standby.client.Table(sourceName).Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "short", TTL: time.Hour}}}))
+		_, err = Restore(f.Context(), standby.client, sourceName, f.store, RestoreOptions{MayReplaceRows: true})
+		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
+		time.Sleep(40 * time.Second)
+		require.Equal(f, expired.rows, standby.restoreRows(sourceName, RestoreOptions{MayReplaceRows: true}))
+	})
+}
+
+func TestLatestStateWithoutTTLInAClusterWithAnEarlierTimeHasNoExpiredCell(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithRetention(t, time.Hour, func(f fixture) {
+		expired, standby := f.followUntilAfterExpiry()
+		rows := standby.restoreRows("latest", RestoreOptions{ShouldRemoveTTL: true})
+		openbug.RequireCorrect(f.T, assert.ObjectsAreEqual(expired.rows, rows), "the restored table has a cell that had expired in the source")
+	})
+}
+
+// removeRetentionAfterBackwardStep leaves segments whose times are ahead of cluster time, and differ between regions.
+func (f fixture) removeRetentionAfterBackwardStep() {
+	f.coverPastInstants()
+	f.stepClusterTime(10 * time.Minute)
+	f.writeRows(0, rowCount, 10)
+	f.stepClusterTime(0)
+	f.writeRows(0, 1, 10)
+	f.writeRows(0, 1, 10)
+	f.coverPastInstants()
+	require.NoError(f, f.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Duration)}))
+}
+
+func TestPruneAfterABackwardStepDeletesTheSegmentsOfARemovedRetention(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.removeRetentionAfterBackwardStep()
+		f.createBackup()
+		_, err := Prune(f.Context(), f.store, 1, false)
+		require.NoError(f, err)
+		require.Empty(f, f.listObjects(segmentDirectory))
+	})
+}
+
+func TestPruneKeepsTheSegmentsOfABackupThatFollowsOneWithoutACursor(t *testing.T) {
+	runWithRetention(t, 0, func(f fixture) {
+		f.createBackup()
+		require.NoError(f, f.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		f.coverPastInstants()
+		state := f.changeRows(1)
+		f.coverPastInstants()
+		_, err := Prune(f.Context(), f.store, 2, false)
+		require.NoError(f, err)
+		f.requireStates(state)
+	})
+}
+
+func TestPruneAfterABackwardStepDeletesTheSegmentsBeforeARenewedRetention(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.removeRetentionAfterBackwardStep()
+		require.NoError(f, f.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		f.createBackup()
+		_, err := Prune(f.Context(), f.store, 1, false)
+		require.NoError(f, err)
+		segmentCount := len(f.listObjects(segmentDirectory))
+		openbug.RequireCorrect(f.T, segmentCount == 0, "%d segments from before the only backup remain", segmentCount)
+	})
+}
+
+func TestFollowStartsWithARetentionThatWasRenewedAfterABackwardStep(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.removeRetentionAfterBackwardStep()
+		require.NoError(f, f.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		f.createBackup()
+		err := f.startFollower(f.store, time.Hour)()
+		openbug.RequireCorrect(f.T, errors.Is(err, context.Canceled), "the command has ended: %v", err)
+	})
+}
+
+func TestRangeRestoreReportsNoTimeOfABackupThatIsDatedAhead(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.stepClusterTime(30 * time.Second)
+		f.writeRows(0, rowCount, 10)
+		f.createBackup()
+		f.stepClusterTime(0)
+		f.createBackup()
+		time.Sleep(time.Minute)
+		reportedTime := time.Now()
+		f.restoreRows(sourceName, RestoreOptions{MayReplaceRows: true, BeforeReplace: func(backupTime time.Time) { reportedTime = backupTime }})
+		require.Zero(f, reportedTime)
 	})
 }

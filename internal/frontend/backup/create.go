@@ -86,6 +86,12 @@ func assignBackupTime(earlierBackups []storedManifest, manifest *pb.BackupManife
 	return checkOrder(earlierBackups, id)
 }
 
+// isDatedByCursor reports whether manifest has the date that assignBackupTime gives it after a backward step.
+func isDatedByCursor(manifest *pb.BackupManifest) bool {
+	cursor, hasCursor := getCursor(manifest)
+	return hasCursor && manifest.UnixMicroseconds == cursor.GetLastTime()
+}
+
 // checkOrder refuses an id that sorts before an earlier backup of its table and cluster. A
 // restore would not select the new backup, and a prune would delete it.
 func checkOrder(earlierBackups []storedManifest, id string) error {

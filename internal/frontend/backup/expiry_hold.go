@@ -19,7 +19,7 @@ func (j *restoreJob) inferExpiryHolds(ctx context.Context) error {
 	}
 	backupTime := j.manifest.UnixMicroseconds
 	// A backup that is dated ahead of its snapshot can precede the hold that contains its date.
-	if cursor, hasCursor := getCursor(j.manifest); backupTime > now.UnixMicroseconds || hasCursor && backupTime == cursor.GetLastTime() {
+	if backupTime > now.UnixMicroseconds || isDatedByCursor(j.manifest) {
 		return nil
 	}
 	if hold, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, backupTime); isHeld {

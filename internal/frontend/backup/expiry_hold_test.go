@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func (f fixture) restartCoordinator(clockOffset time.Duration) {
@@ -89,5 +90,25 @@ func TestBackupThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		f.restartCoordinator(3 * time.Hour)
 		require.Equal(f, f.scanRows(sourceName), f.restoreAndPurge(RestoreOptions{ID: created.ID}))
+	})
+}
+
+func TestBackupOfAnEarlierReleaseThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithRetention(t, 0, func(f fixture) {
+		f.setSourceTTL(3 * time.Minute)
+		time.Sleep(10 * time.Second)
+		f.restartCoordinator(2 * time.Hour)
+		require.Len(f, f.scanRows(sourceName), rowCount)
+		f.createBackup()
+		f.removeRecordedHolds()
+		f.stepClusterTime(0)
+		time.Sleep(20 * time.Second)
+		f.stepClusterTime(10 * time.Minute)
+		time.Sleep(20 * time.Second)
+		require.Empty(f, f.scanRows(sourceName))
+		f.restartCoordinator(3 * time.Hour)
+		rows := f.restoreRows("restored", RestoreOptions{})
+		openbug.RequireCorrect(f.T, len(rows) == 0, "the restored table has %d rows that had expired before the hold", len(rows))
 	})
 }

@@ -90,6 +90,8 @@ type pruner struct {
 	// expired are the backups to delete, newest first.
 	expired    []storedManifest
 	oldestKept map[backupGroup]storedManifest
+	// hasKeptCursor is set for each table with a kept backup that segments may continue.
+	hasKeptCursor map[backupGroup]bool
 	// groups has each backup that was counted, by id.
 	groups map[string]backupGroup
 	// formerGroups has the groups of each table before its undrops.
@@ -118,7 +120,7 @@ type garbage struct {
 // that keeps it, the prune fails. A backup of an undropped table also counts for its former ids.
 func (p *pruner) selectBackups(ctx context.Context, manifests []storedManifest, keptCount int) error {
 	counts, laterTableIDs := map[backupGroup]int{}, map[string]uint64{}
-	p.formerGroups = map[backupGroup][]backupGroup{}
+	p.formerGroups, p.hasKeptCursor = map[backupGroup][]backupGroup{}, map[backupGroup]bool{}
 	for _, stored := range slices.Backward(manifests) {
 		manifest, err := readManifest(ctx, p.store, stored.Object)
 		if err == nil {
@@ -138,6 +140,11 @@ func (p *pruner) selectBackups(ctx context.Context, manifests []storedManifest, 
 			p.expired = append(p.expired, stored)
 		} else {
 			p.oldestKept[group] = stored
+			if err != nil {
+				p.hasKeptCursor[group] = true
+			} else if _, hasCursor := getCursor(manifest); hasCursor {
+				p.hasKeptCursor[group] = true
+			}
 		}
 	}
 	return nil

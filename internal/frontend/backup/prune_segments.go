@@ -9,7 +9,7 @@ import (
 
 // findUnneededSegments returns those that end before the oldest kept backup of their table, or of
 // their source if that table has none. Later backups, running ones included, have later cursors,
-// so no claim or deletion list is needed. A table without any backup needs no segment.
+// so no claim or deletion list is needed. A table without a backup that has a cursor needs no segment.
 func (p *pruner) findUnneededSegments(ctx context.Context) (unneeded []objectstore.Object, _ error) {
 	type tableKey struct{ sourceHash, tableID uint64 }
 	tableTimes, sourceTimes := map[tableKey]int64{}, map[uint64]int64{}
@@ -20,7 +20,9 @@ func (p *pruner) findUnneededSegments(ctx context.Context) (unneeded []objectsto
 		}
 		cursor, _ := getCursor(manifest)
 		sourceHash, oldestTime := hashSource(kept.id), min(manifest.UnixMicroseconds, cursor.GetWatermark())
-		tableTimes[tableKey{sourceHash, group.tableID}], sourceTimes[sourceHash] = oldestTime, max(sourceTimes[sourceHash], oldestTime)
+		if sourceTimes[sourceHash] = max(sourceTimes[sourceHash], oldestTime); p.hasKeptCursor[group] {
+			tableTimes[tableKey{sourceHash, group.tableID}] = oldestTime
+		}
 	}
 	objects, err := listObjects(ctx, p.store, segmentDirectory)
 	if err != nil {

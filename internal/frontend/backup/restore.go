@@ -42,6 +42,7 @@ type RestoreOptions struct {
 	// ShouldGrant gives a created table the grants of the backup, except under a leader of a release up to 0.4.0.
 	ShouldGrant bool
 	// BeforeReplace, if set, is called just before rows of an existing table are replaced.
+	// backupTime is zero if it could be later than the timestamps of writes that the backup lacks.
 	BeforeReplace func(backupTime time.Time)
 	// IsDryRun verifies the checksums in this process, and needs no cluster.
 	IsDryRun bool
@@ -57,7 +58,7 @@ type Restored struct {
 	// ChangeCount changes were applied to those rows, up to the Time of Info.
 	ChangeCount int
 	// MayHaveExpiredCells is set if the table may have cells that expired between the backup and a hold of expiry,
-	// or before a raise of a TTL that is ahead of cluster time.
+	// or by a time of the source that is ahead of cluster time.
 	MayHaveExpiredCells bool
 }
 
@@ -206,6 +207,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 	return j.holdImport(ctx, importedName, func(ctx context.Context, snapshot *pb.Snapshot) error {
 		if err := checkClockLead(j.getTimestampMark(), snapshot.UnixMicroseconds); exists && err != nil {
 			return err
+		}
+		if j.restoredTime.UnixMicro() > snapshot.UnixMicroseconds || j.replay == nil && isDatedByCursor(j.manifest) {
+			j.restoredTime = time.Time{}
 		}
 		if err := j.inferExpiryHolds(ctx); err != nil {
 			return err

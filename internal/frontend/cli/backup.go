@@ -215,8 +215,8 @@ func newRestoreCommand() *cobra.Command {
 		expired := client.RestoreResult{ExpiredCellCount: uint64(restored.ExpiredCellCount), IsCountPartial: restored.IsExpiredCountPartial}
 		printExpiryWarning(command, expired, "backup", "restore with --no-ttl to keep them")
 		if restored.MayHaveExpiredCells {
-			fmt.Fprintln(command.ErrOrStderr(), "warning: expiry became held after the backup, or a TTL was raised ahead of cluster time, "+
-				"so the table also has any cells that expired between the backup and that time")
+			fmt.Fprintln(command.ErrOrStderr(), "warning: expiry became held after the backup, or the source's time is ahead of cluster time, "+
+				"so the table can also have cells that have expired in the source since the backup")
 		}
 		for _, name := range slices.Sorted(maps.Keys(restored.Grants)) {
 			if right := restored.Grants[name]; !options.ShouldGrant {

@@ -142,7 +142,8 @@ func (s *Staging) hasTTL() bool {
 // checkLateClock refuses a restore that would retain cells which had expired by a time of the source that cluster time has not reached.
 func (s *Staging) checkLateClock(ctx context.Context, isTTLRaised bool) error {
 	sourceTime := s.unreachedRaiseTime
-	if sourceTime == 0 && s.isInstantAhead && isTTLRaised && !s.times.IsLatest {
+	// After a backward step, the source itself retains the cells that are overdue at its watermark.
+	if sourceTime == 0 && s.isInstantAhead && (isTTLRaised || !s.times.IsLatest) {
 		if key, err := s.findOverdueRow(ctx); key == nil {
 			return err
 		}

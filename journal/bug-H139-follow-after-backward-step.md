@@ -1,0 +1,8 @@
+# H139: a continuous backup does not start after a backward step
+
+Status: open. `TestFollowStartsWithARetentionThatWasRenewedAfterABackwardStep` is expected to fail.
+
+- **Found by:** independent model tester, restores.
+- **Symptom:** Cluster time had stepped back by 10 minutes, and a table of three regions was undropped, or had its change retention removed and set again. `backup --follow` ended with "changes are not retained", also in a new location, and after the plain backup that the error advises.
+- **Cause:** The first segment starts every key at the least time of the backup's cursor. Until cluster time has caught up, each region's change time stands still at a time of its own, so that least time precedes the start of another region's changes.
+- **Rejected, by reading the code:** A segment's name has one start time. One that started at the cursor itself would seem to continue an earlier backup with the same least time, and its restore would lack the writes between the two.
