@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -63,5 +64,39 @@ func TestSlowConsumerAdvancesItsWatermarkBesideIdleRegions(t *testing.T) {
 			}
 		}
 		require.WithinDuration(t, last.CommitTimestamp.AsTime(), last.EstimatedLowWatermark.AsTime(), time.Microsecond)
+	})
+}
+
+func TestPartitionOfManyRegionsSplitsForASlowConsumer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const valueBytes, changeCount, regionCount = 16 << 10, 120, 2 * maxPositionCount
+		request := f.enableChangeStream()
+		var expected []string
+		for index := range changeCount {
+			expected = append(expected, f.putValue(fmt.Sprintf("k1-%03d", index), strings.Repeat("v", valueBytes)))
+		}
+		for index := range regionCount {
+			key := fmt.Sprintf("m%02d", index)
+			expected = append(expected, f.putValue(key, "1"))
+			require.NoError(t, f.native.SplitRegion(t.Context(), []byte(key)))
+		}
+		require.Len(t, f.readChanges(request), len(expected)) // The gateway now has the regions in its cache.
+		slow := f.dialAdapter(adapterHost+":3", grpc.WithStaticStreamWindowSize(sendQuotaBytes+1))
+		stream, err := slow.data.ReadChangeStream(t.Context(), request)
+		require.NoError(t, err)
+		var responses []*bigtablepb.ReadChangeStreamResponse
+		var closing *bigtablepb.ReadChangeStreamResponse_CloseStream
+		for ; closing == nil; time.Sleep(batchTimeout) {
+			require.Less(t, len(responses), changeCount/2, "the partition has not split")
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			responses, closing = append(responses, response), response.GetCloseStream()
+		}
+		require.Greater(t, len(closing.NewPartitions), regionCount/maxPositionCount)
+		changes := mergeChanges(t, responses)
+		for index, token := range closing.ContinuationTokens {
+			changes = append(changes, f.readChanges(newResumeRequest(closing.NewPartitions[index], token.Token))...)
+		}
+		require.Equal(t, expected, sortByRow(listTexts(changes)))
 	})
 }

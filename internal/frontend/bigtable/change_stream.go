@@ -90,6 +90,8 @@ type changeReader struct {
 	queue *sendQueue
 	// cursor follows the last change that was sent.
 	cursor client.ChangeCursor
+	// ranges are those of the last batch, sent or not. The cursor joins the regions that have equal positions.
+	ranges []client.ChangePosition
 	// familyNames include every family in which a row can have cells: those at the start of
 	// the call, and those of each later change of families.
 	familyNames []string
@@ -122,7 +124,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 			return err
 		}
 	}
-	r := &changeReader{stream: stream, queue: newSendQueue(stream), cursor: cursor, reservation: s.budget.Work.NewReservation()}
+	r := &changeReader{stream: stream, queue: newSendQueue(stream), cursor: cursor, ranges: cursor.Positions, reservation: s.budget.Work.NewReservation()}
 	r.queue.callMemory = &r.reservation
 	defer r.reservation.Release()
 	r.addFamilies(info.Families)
@@ -138,11 +140,8 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		r.addFamilies(dropped)
 		return err
 	})
-	if len(cursor.Positions) > maxPositionCount {
-		return r.splitPartition()
-	}
 	options := client.ChangeOptions{Follow: true, Until: endTime, IgnoresFamilyOrder: true, BeforeRound: r.admitRound}
-	for {
+	for len(r.ranges) <= maxPositionCount {
 		if err := r.followChanges(ctx, table.Table, options, heartbeatInterval); errors.Is(err, errStreamClosed) {
 			return nil
 		} else if !errors.Is(err, errPaused) {
@@ -155,6 +154,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		r.reservation.Release()
 		options.IgnoresRetention = true // as for a feed that falls behind
 	}
+	return r.splitPartition()
 }
 
 // followChanges continues at r.cursor. With errPaused, it has dropped the changes that the caller was too slow to read.
@@ -171,7 +171,7 @@ func (r *changeReader) followChanges(ctx context.Context, table *client.Table, o
 		if err != nil {
 			return err
 		}
-		if len(r.cursor.Positions) > maxPositionCount {
+		if len(r.ranges) > maxPositionCount {
 			return r.splitPartition()
 		}
 	}
@@ -224,7 +224,7 @@ func (r *changeReader) sendBatch(ctx context.Context, batch *client.ChangeBatch)
 	defer cancel()
 	defer r.reservation.Release()
 	slices.SortFunc(batch.Changes, func(left, right client.Change) int { return compareChanges(&left, &right) })
-	r.cursor = findCursorBefore(r.cursor, batch)
+	r.cursor, r.ranges = findCursorBefore(r.cursor, batch), batch.Cursor.Positions
 	for index := range batch.Changes {
 		if r.queue.waitForQueuedBytes(ctx, sendQuotaBytes) != nil {
 			return errPaused
@@ -288,9 +288,8 @@ func (r *changeReader) sendHeartbeat() error {
 
 func (r *changeReader) splitPartition() error {
 	var parts []client.ChangeCursor
-	part := r.cursor
-	for part.Positions = range slices.Chunk(r.cursor.Positions, maxPositionCount/2) {
-		parts = append(parts, part)
+	for group := range slices.Chunk(r.ranges, maxPositionCount/2) {
+		parts = append(parts, r.cursor.Clip(client.Range{Start: group[0].Keys.Start, End: group[len(group)-1].Keys.End}))
 	}
 	return r.closeWithPartitions(parts...)
 }
