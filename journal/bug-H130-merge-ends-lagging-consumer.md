@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** The merged region has the unconfirmed times of both. Those of the idle region contained the other's cursor.
 - **Fix:** Regions whose unconfirmed times differ do not merge until those precede the lifetime of the changes.
 - **Tests:** `TestMergeEndsNoCursorInTheUnconfirmedTimesOfTheOtherRegion`, and a mutant. The test of [W95](bug-W95-feed-skips-changes-after-merge.md) needed such a merge, so it now builds the merged change log itself.
-- **Cost:** Such regions stay separate for 1.5 times the change retention. If one is emptied, the balancer logs a failed step every 30 s.
+- **Cost:** Such regions stay separate for 1.5 times the change retention. It also caused [B112](bug-B112-moves-for-refused-merges.md).
 - **Rejected:** A key range for each interval needs another format, and pages that end at those keys.

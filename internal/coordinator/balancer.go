@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -48,6 +49,7 @@ type balancer struct {
 	sampler     *sampler
 	transitions *transitionRunner
 	loads       *loadModel
+	timeKeeper  *clustertime.Keeper
 
 	// The keys are region ids. The passes skip an exempt region.
 	exemptions, lacksSplitKey syncutil.ExpiringMap[uint64, bool]
@@ -80,6 +82,7 @@ func (b *balancer) runPasses() {
 // their regions that the balancer may change.
 func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*planning.Candidate, regions []*planning.MovableRegion) {
 	snapshot, requestRates, isDisplaced := b.tracker.getCatalog(), map[uint64]float64{}, b.chargeDisplacedRegions(planner)
+	now := b.timeKeeper.ReadClock()
 	for _, server := range planner.Eligible {
 		sample := b.sampler.getRecentSample(server.Incarnation)
 		if sample == nil || sample.report.Impairment != "" {
@@ -93,12 +96,13 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 			planner.AddStoredBytes(region.Manifest)
 			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= stabilizationDelay && !b.isExempt(route.RegionId) &&
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
+				refusesMerge := mayRefuseMerge(region.Manifest, now)
 				// A merge takes the later TTL clock, and a replay sets one for each region.
-				canMerge := isEmptied(region.Manifest, open.RegionReport) && !snapshot.GetTable(route.TableId).GetHoldsExpiry()
+				canMerge := !refusesMerge && isEmptied(region.Manifest, open.RegionReport) && !snapshot.GetTable(route.TableId).GetHoldsExpiry()
 				regions = append(regions, &planning.MovableRegion{
 					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: !b.lacksSplitKey.Get(route.RegionId),
 					IsEmptied: canMerge, IsUnderReplicated: open.UnderReplicatedFileCount > 0,
-					IsDisplaced: isDisplaced[route.RegionId],
+					IsDisplaced: isDisplaced[route.RegionId], RefusesMerge: refusesMerge,
 				})
 			}
 		}
@@ -199,4 +203,12 @@ func (b *balancer) executePlannedSplit(route *pb.Route, byLoad bool) error {
 func isEmptied(manifest *pb.Manifest, report *pb.RegionReport) bool {
 	return manifest.HasHeldRows && report.MemtableBytes == 0 &&
 		!slices.ContainsFunc(manifest.Files, func(reference *pb.FileReference) bool { return !reference.HasOnlyRequests })
+}
+
+// mayRefuseMerge reports whether a region has a TTL during a hold of expiry, a clock in the future, or
+// unconfirmed times within the lifetime of its changes. Lost times from zero are of an accepted loss instead.
+func mayRefuseMerge(manifest *pb.Manifest, now *pb.ClockReading) bool {
+	discardTime := now.ClusterMicroseconds - manifest.Schema.GetChangeLifetime().Microseconds()
+	return now.IsExpiryHeld && manifest.Schema.HasTTL() || manifest.TimestampMark-now.ClusterMicroseconds > pb.MaxClockLead.Microseconds() ||
+		slices.ContainsFunc(manifest.ChangeLog.GetLostTimes(), func(lost *pb.IssueTimeRange) bool { return lost.Start != 0 && lost.End > discardTime })
 }

@@ -69,6 +69,59 @@ func TestBalancerMergesEmptiedRegionsButNotUnusedOnes(t *testing.T) {
 	})
 }
 
+// requireNoMoveOfEmptiedRegions empties the table, whose regions cannot merge.
+func (f *fixture) requireNoMoveOfEmptiedRegions() {
+	time.Sleep(time.Minute)
+	counters := f.getLeaderCounters()
+	moveCount := counters.MoveCount.Load()
+	require.NoError(f.t, f.table.DeleteRange(f.t.Context(), client.Range{}))
+	time.Sleep(3 * time.Minute)
+	require.Zero(f.t, counters.MergeCount.Load())
+	require.Equal(f.t, moveCount, counters.MoveCount.Load())
+}
+
+func TestBalancerMovesNoRegionForAMergeAfterADeclaration(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 6, func(t *testing.T, f *fixture) {
+		const retention = 4 * time.Minute
+		f.FinalizeUpgrade()
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(retention)}))
+		for index := range 6 { // Each region has another last record.
+			time.Sleep(time.Second)
+			require.NoError(t, f.putValue(index*keysPerRegion, "value"))
+		}
+		time.Sleep(time.Second)
+		f.killServers([]string{"server-1", "server-2", "server-3"})
+		f.startServers([]string{"server-2", "server-3", "server-4"})
+		time.Sleep(30 * time.Second)
+		require.NoError(t, f.declareGone(false, "server-1"))
+		f.requireNoMoveOfEmptiedRegions()
+		time.Sleep(retention + 2*time.Minute)
+		require.Len(t, f.requireAllOpen(), 1)
+	})
+}
+
+func TestBalancerMovesNoRegionForAMergeDuringAHoldOfExpiry(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 6, func(t *testing.T, f *fixture) {
+		f.setLimits(1, 24*time.Hour)
+		f.writeFilesAndLog()
+		time.Sleep(pb.TimeCheckpointInterval)
+		names := []string{"coordinator-1", "coordinator-2", "coordinator-3"}
+		for _, name := range names {
+			f.KillCoordinator(name)
+			f.GetClock(name).SetOffset(time.Hour)
+		}
+		for _, name := range names {
+			f.StartCoordinator(name)
+		}
+		time.Sleep(time.Minute)
+		require.True(t, f.getStatus().IsExpiryHeld)
+		f.requireNoMoveOfEmptiedRegions()
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		time.Sleep(3 * time.Minute)
+		require.Len(t, f.requireAllOpen(), 1)
+	})
+}
+
 func TestBalancerMergesRegionsWhoseUnflushedRowsExpired(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
 		keys := [][]byte{formatKey(0), formatKey(1), formatKey(2)}

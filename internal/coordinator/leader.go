@@ -49,7 +49,7 @@ func newLeader(ctx context.Context, c *Coordinator) *leader {
 	deadLogs := &deadLogKeeper{tracker: c.tracker, store: c.store, logs: c.logs, sampler: sampler}
 	balancer := &balancer{
 		termCtx: ctx, splitBytes: c.config.SplitBytes, logger: logger, tracker: c.tracker, store: c.store, logs: c.logs, events: events,
-		sampler: sampler, transitions: transitions, loads: loads,
+		sampler: sampler, transitions: transitions, loads: loads, timeKeeper: c.timeKeeper,
 	}
 	health := &healthMonitor{
 		tracker: c.tracker, store: c.store, monitor: c.monitor, tasks: tasks, events: events, sampler: sampler, loads: loads,

@@ -40,6 +40,8 @@ type MovableRegion struct {
 	// HasMovingLoad is set if the split that made it spread no load, as with ascending keys.
 	HasMovingLoad bool
 	IsEmptied     bool
+	// RefusesMerge is set while its owner may refuse a merge, which it would do only after the neighbor's move.
+	RefusesMerge bool
 	// IsDisplaced is set while it waits to return to its preferred owner.
 	IsDisplaced bool
 	// IsUnderReplicated is set if a server of its replica set may lack files.

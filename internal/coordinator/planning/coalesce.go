@@ -58,6 +58,9 @@ func (p *CoalescePlanner) PlanPairs(regions []*MovableRegion, now time.Time) (pa
 	slices.SortFunc(due, func(a, b *MovableRegion) int { return bytes.Compare(a.Route.StartKey, b.Route.StartKey) })
 	byStart, byEnd := map[regionBound]*MovableRegion{}, map[regionBound]*MovableRegion{}
 	for _, region := range regions {
+		if region.RefusesMerge {
+			continue
+		}
 		start, end := getRegionBounds(region.Route)
 		if start.key != "" {
 			byStart[start] = region
