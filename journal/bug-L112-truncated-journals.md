@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix:** Recovery compares each copy's unverified end with its own last record. A missing end mark counts as damage by itself.
 - **Tests:** `TestTruncatedJournalsNeedAnAcceptedLoss`, and two mutants.
 - **Cost:** Two remaining disks with torn writes need the flag also if different entries are torn.
-- **Limit:** A file that is truncated to 0 bytes equals one that was never written, which is L88.
+- **Limit:** A file that is truncated to 0 bytes is [L117](bug-L117-missing-journal-file.md).

@@ -70,6 +70,7 @@ func (s *Store) scanJournal() error {
 	}
 	var buffers [scanConcurrency][]byte
 	var damages []fileDamage
+	var nonemptyFiles []*journalFile // with records or damage
 	for files := range slices.Chunk(s.files, scanConcurrency) {
 		var scans errgroup.Group
 		var results [scanConcurrency][]scannedEntry
@@ -90,12 +91,20 @@ func (s *Store) scanJournal() error {
 				}
 			}
 			s.damage.addStoredItems(file, buffers[index], results[index])
-			if damage, isDamaged := findDamage(file, buffers[index], results[index]); isDamaged {
+			damage, isDamaged := findDamage(file, buffers[index], results[index])
+			if isDamaged {
 				damages = append(damages, damage)
+			}
+			if isDamaged || slices.ContainsFunc(results[index], func(found scannedEntry) bool { return found.span.GetSize() > 0 }) {
+				nonemptyFiles = append(nonemptyFiles, file)
 			}
 		}
 	}
-	if err := s.attributeDamage(damages); err != nil {
+	losses, err := s.findLostFiles(nonemptyFiles)
+	if err != nil {
+		return err
+	}
+	if err := s.attributeDamage(append(damages, losses...)); err != nil {
 		return err
 	}
 	return s.config.FS.SyncDirectory(s.config.Directory)
@@ -193,7 +202,11 @@ func (s *Store) startFile() (*journalFile, vfs.File, error) {
 
 	openFile := s.config.FS.CreateFile
 	if spare != nil {
-		if err := s.config.FS.RenameFile(s.getPath(spare), s.getPath(file)); err != nil {
+		err := s.removeSentinel(spare)
+		if err == nil {
+			err = s.config.FS.RenameFile(s.getPath(spare), s.getPath(file))
+		}
+		if err != nil {
 			// Either name may exist. Without a size, both are removed and neither is recycled.
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -225,7 +225,10 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 	if data = w.group.data; offset > 0 {
 		data = data[markerBytes:] // The previous group has written it as its end mark.
 	}
-	return offset, w.appender.AppendDurably(data, paddedEnd)
+	if err = w.appender.AppendDurably(data, paddedEnd); err == nil && offset == 0 {
+		err = w.store.createSentinel(w.file)
+	}
+	return offset, err
 }
 
 func (w *journalWriter) openNextFile() error {

@@ -222,6 +222,9 @@ func (s *Store) releaseEmptyFiles() (err error) {
 
 // removeFile succeeds if the file does not exist.
 func (s *Store) removeFile(file *journalFile) error {
+	if err := s.removeSentinel(file); err != nil {
+		return err
+	}
 	if err := s.config.FS.RemoveFile(s.getPath(file)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

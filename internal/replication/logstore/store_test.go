@@ -208,7 +208,7 @@ func TestRecycledFileDoesNotReplayItsOldTail(t *testing.T) {
 	s.appendRecords(2, 1, 1<<20)
 	require.Empty(t, s.spareFiles)
 	require.NoError(t, s.ReclaimSpace(t.Context()))
-	require.NoError(t, s.disk.RemoveFile(s.getPath(s.spareFiles[0])))
+	require.NoError(t, s.removeFile(s.spareFiles[0]))
 
 	s.reopenStore(s.disk.Kill())
 	require.Greater(t, s.GetCounters().DiskBytes, uint64(defaultFileBytes))

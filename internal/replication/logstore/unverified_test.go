@@ -29,6 +29,7 @@ func (s *testStore) removeEndMark() {
 	marker := binary.LittleEndian.AppendUint64(nil, s.activeFile.marker)
 	clear(data[bytes.LastIndex(data, marker):])
 	path := s.getPath(s.activeFile)
+	require.NoError(s.t, s.removeSentinel(s.activeFile))
 	s.activeFile.marker ^= 1
 	require.NoError(s.t, s.disk.RenameFile(path, s.getPath(s.activeFile)))
 	s.overwriteActiveFile(0, bytes.ReplaceAll(data, marker, binary.LittleEndian.AppendUint64(nil, s.activeFile.marker)))
@@ -200,6 +201,7 @@ func TestRecycledFileIsUndamagedBeforeItsFirstWrite(t *testing.T) {
 	s.appendRecords(1, 2, 100)
 	s.openSegments(2)
 	recycledPath := s.getPath(&journalFile{version: formatVersion, marker: s.activeFile.marker + 1<<16})
+	require.NoError(t, s.removeSentinel(s.activeFile))
 	require.NoError(t, s.disk.RenameFile(s.getPath(s.activeFile), recycledPath))
 	require.Empty(t, s.restartAndListUnverifiedLogs())
 

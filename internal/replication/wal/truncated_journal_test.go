@@ -39,6 +39,7 @@ func (c *testCluster) removeEndMarkTag(node *testNode) {
 	_, err = file.WriteAt(bytes.ReplaceAll(data, data[:8], append([]byte{0, 0}, data[2:8]...)), 0)
 	require.NoError(c, err)
 	require.NoError(c, node.disk.RenameFile(path, path[:len(path)-4]+"0000"))
+	require.NoError(c, node.disk.RemoveFile(testDirectory+".written-"+path[len(path)-16:]))
 }
 
 func TestTruncatedJournalsNeedAnAcceptedLoss(t *testing.T) {
@@ -47,6 +48,7 @@ func TestTruncatedJournalsNeedAnAcceptedLoss(t *testing.T) {
 		hasEndMarkTag bool
 	}{
 		"at the end of an entry": {[]int{4 * testEntryBytes}, true},
+		"to 0 bytes":             {[]int{0}, true},
 		"in different entries":   {[]int{4*testEntryBytes + 80, 7*testEntryBytes + 80}, true},
 		"of release 0.4.0":       {[]int{4*testEntryBytes + 80, 7*testEntryBytes + 80}, false},
 	} {
@@ -85,6 +87,20 @@ func TestPartialCopyHidesNoTruncatedJournal(t *testing.T) {
 		c.killNode(c.nodes[1])
 		c.fenceNode(c.nodes[1])
 
+		c.declareGone(c.nodes[1:]...)
+		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+		c.startNode(c.nodes[2])
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
+func TestMissingJournalFileNeedsAnAcceptedLoss(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log, damaged := c.crashAfterTenRecords(), c.nodes[0]
+		names, err := damaged.disk.ListDirectory(testDirectory)
+		require.NoError(c, err)
+		require.NoError(c, damaged.disk.RemoveFile(testDirectory+"/"+names[0]))
+		c.startNode(damaged)
 		c.declareGone(c.nodes[1:]...)
 		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
 		c.startNode(c.nodes[2])

@@ -242,6 +242,16 @@ var mutants = []mutant{
 		"replication/wal", "PowerLossOfAllMachines",
 	},
 	{
+		"a written journal file has a sentinel",
+		"replication/logstore/journal.go", "err = w.store.createSentinel(w.file)", "",
+		"replication/wal", "MissingJournalFile",
+	},
+	{
+		"a sentinel's removal is durable before that of its file",
+		"replication/logstore/sentinel.go", "return s.config.FS.SyncDirectory(filepath.Dir(s.config.Directory))", "return nil",
+		"replication/logstore", "NoSentinelWithoutItsFile",
+	},
+	{
 		"the journal is synced before it is indexed",
 		"replication/logstore/files.go", "if err := handle.Sync(); err != nil {", "if err != nil {",
 		"replication/logstore", "OpenSyncsWhatItReports",
