@@ -130,12 +130,12 @@ func (c *Clock) AdoptLog(log *pb.ChangeLog) {
 	}
 	c.lossTime, c.watermark = max(c.lossTime, log.LossTime), max(c.watermark, log.TimeMark)
 	c.time, c.lostTimes = max(c.time, c.lossTime, c.watermark), dedup.UniteIssueTimeRanges(c.lostTimes, listLostTimes(log))
-	c.steps = removeStepsBefore(dedup.UniteIssueTimeRanges(c.steps, log.ClockSteps), log.StartTime)
+	c.steps = removeDiscardedSteps(dedup.UniteIssueTimeRanges(c.steps, log.ClockSteps), log)
 }
 
 // StoreInLog precedes each commit of log, which may end the replay that has found a loss or a step.
 func (c *Clock) StoreInLog(log *pb.ChangeLog) {
-	log.LossTime, log.HasLostFile, log.ClockSteps = c.lossTime, false, removeStepsBefore(c.steps, log.StartTime)
+	log.LossTime, log.HasLostFile, log.ClockSteps = c.lossTime, false, removeDiscardedSteps(c.steps, log)
 	log.LostTimes = c.lostTimes
 }
 
@@ -150,6 +150,11 @@ func (c *Clock) AddCommittedFile(log *pb.ChangeLog, file *pb.FileReference, clus
 	}
 }
 
-func removeStepsBefore(steps []*pb.IssueTimeRange, startTime int64) []*pb.IssueTimeRange {
+// removeDiscardedSteps returns the steps in which log may store a change. A merged file can begin before log.StartTime.
+func removeDiscardedSteps(steps []*pb.IssueTimeRange, log *pb.ChangeLog) []*pb.IssueTimeRange {
+	startTime := log.StartTime
+	for _, file := range log.Files {
+		startTime = min(startTime, file.FirstChangeTime)
+	}
 	return slices.DeleteFunc(slices.Clone(steps), func(step *pb.IssueTimeRange) bool { return step.End <= startTime })
 }

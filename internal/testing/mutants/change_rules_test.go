@@ -19,6 +19,11 @@ var changeMutants = []mutant{
 		"server", "ClockRepairIsAChange",
 	},
 	{
+		"a clock step stays while a file has its changes",
+		"storage/changelog/clock.go", "startTime = min(startTime, file.FirstChangeTime)", "_ = file",
+		"storage/changelog", "ClockStepStays",
+	},
+	{
 		"a flush stores the change time",
 		"storage/region/changes.go", "log.TimeMark = max(log.TimeMark, set.frozen.lastChangeTime)", "",
 		"server", "WatermarkBindsTheNextOwner",
