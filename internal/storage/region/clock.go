@@ -195,9 +195,10 @@ func (r *Region) updateClockError() {
 		maxLag, maxLead = r.clusterClock.GetErrorBounds()
 	}
 	if maxLag < r.changeClock.MaxLag && !r.pending.isEmpty() {
-		// The lead of a change that is held under the earlier bounds is no step of cluster time.
-		clusterTime, _ := r.clusterClock.ReadTime()
-		maxLag = max(maxLag, min(r.changeClock.MaxLag, time.Duration(r.changeClock.GetTime()-clusterTime)*time.Microsecond))
+		// The lead of a change that is held under the earlier bounds is no step of cluster time. A larger one is.
+		if clusterTime, _ := r.clusterClock.ReadTime(); r.changeClock.GetNextStamp(clusterTime).Lead == 0 {
+			maxLag = max(maxLag, min(r.changeClock.MaxLag, time.Duration(r.changeClock.GetTime()-clusterTime)*time.Microsecond))
+		}
 	}
 	r.changeClock.MaxLag, r.changeHoldDuration = maxLag, maxLag+maxLead
 }

@@ -83,3 +83,15 @@ func TestNarrowedErrorBoundsAreNoClockStep(t *testing.T) {
 		require.True(h.t, h.submitMutation(row.RequestID{}, "r", setCell("q", "v")).isDone)
 	})
 }
+
+func TestNarrowedErrorBoundsApplyAfterABackwardStep(t *testing.T) {
+	runWithChangeRetention(t, func(h *harness) {
+		h.clock.SetMicroseconds(startTime - 600*second)
+		for _, maxLag := range []time.Duration{time.Second, 0} {
+			h.clusterClock.MaxLag.Store(int64(maxLag))
+			h.region.Mutate(row.RequestID{}, []byte("r"), &row.Mutation{Operations: []row.Operation{setCell("q", maxLag.String())}}, func(row.Result, error) {})
+			h.advanceTime(500 * time.Millisecond)
+		}
+		require.Equal(h.t, "0s", h.getValues("r"), "the second write waits only for the first")
+	})
+}
