@@ -3,6 +3,7 @@ package replicate
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -108,7 +109,9 @@ func (w *copyWriter) recopyExpiredCells(ctx context.Context) error {
 		earlierTTL, isRaised := w.progress.EarlierTTLs[family.Name]
 		if endTime := raiseTime.Add(expiryMargin - earlierTTL).UnixMicro(); isRaised && endTime > 0 {
 			w.logger.Info("scanning the source for the cells that a raised TTL keeps", "family", family.Name, "earlier_ttl", earlierTTL.String())
-			if err := w.recopyCells(ctx, family, endTime); err != nil {
+			if err := w.recopyCells(ctx, family, endTime); errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrTableNotFound) {
+				return fmt.Errorf("family %q was dropped during its scan: %w: %w", family.Name, err, client.ErrConflict) // The repeated round omits it.
+			} else if err != nil {
 				return err
 			}
 		}

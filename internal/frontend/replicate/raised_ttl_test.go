@@ -1,6 +1,8 @@
 package replicate
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +47,34 @@ func TestRaisedTTLWhoseReportsSpanRoundsRevivesNoCell(t *testing.T) {
 		info, err := f.destination.table.Describe(f.Context())
 		require.NoError(f, err)
 		require.Equal(f, 24*time.Hour, info.Families[1].TTL)
+		require.NoError(f, f.runOnce())
+		f.requireEqualTables()
+	})
+}
+
+// callbackWriter passes each log line to a function.
+type callbackWriter func(line string)
+
+func (w callbackWriter) Write(line []byte) (int, error) {
+	w(string(line))
+	return len(line), nil
+}
+
+func TestFamilyThatIsDroppedDuringTheScanForItsRaisedTTLEndsNoProcess(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.setTTL(time.Minute)
+		f.putRow(f.source.table, "1", "first")
+		require.NoError(f, f.runOnce())
+		f.setTTL(time.Hour)
+		options, scanCount := newOptions(true), 0
+		options.Monitor.Logger = slog.New(slog.NewTextHandler(callbackWriter(func(line string) {
+			if strings.Contains(line, "scanning the source") {
+				scanCount++
+				require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{DropFamilies: []string{"b"}}))
+			}
+		}), nil))
+		require.NoError(f, Run(f.Context(), f.source.client, f.destination.client, tableName, options))
+		require.Equal(f, 1, scanCount)
 		require.NoError(f, f.runOnce())
 		f.requireEqualTables()
 	})
