@@ -10,6 +10,7 @@ import (
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -31,6 +32,9 @@ const (
 	consumeTimeout = 100 * time.Millisecond
 	// renewalInterval paces the steps of a call whose writes are slow. An equal call waits for up to two of them.
 	renewalInterval = row.ClaimTimeout / 5
+	// A call that fails within minConsumeDelay of waiting consumes no blocker. That is probably a running call, which
+	// would fail with every equal one. A longer wait lets a caller with a short timeout use up a dead gateway's claim.
+	minConsumeDelay = 500 * time.Millisecond
 )
 
 // callClaim is the open claim of a call.
@@ -48,6 +52,8 @@ type callClaim struct {
 	isBlocked, isDeliberate bool
 	// hasEqualCall is set if the region remembers an equal call of another gateway.
 	hasEqualCall, isProxied bool
+	// isInterrupted is set if the call's own failure has ended its wait for blockers within minConsumeDelay.
+	isInterrupted bool
 }
 
 // needsClaim reports whether the caller may resend to another gateway without marking the resend. When a proxy
@@ -61,7 +67,8 @@ func needsClaim(ctx context.Context, isProxied bool) bool {
 }
 
 // applyWithClaim runs apply, which answers a request that only a proxy can cause to be resent, unless it may be such a resend.
-func (s *Server) applyWithClaim(ctx context.Context, table *client.Table, request keyedRequest, apply func() error) error {
+// The claim is in the region of key.
+func (s *Server) applyWithClaim(ctx context.Context, table *client.Table, request proto.Message, key []byte, apply func() error) error {
 	if _, isProxied := getCallerHost(ctx); !isProxied {
 		return apply()
 	}
@@ -75,7 +82,7 @@ func (s *Server) applyWithClaim(ctx context.Context, table *client.Table, reques
 	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, request) // It was decoded, so it is valid.
 	write := &writes[0]
 	write.Digest = pending.Digest(xxhash.Sum64(encoded))
-	claim, err := s.claimCall(ctx, table, call, []rowWrite{&bigtablepb.MutateRowRequest{RowKey: request.GetRowKey()}}, writes, false)
+	claim, err := s.claimCall(ctx, table, call, []rowWrite{&bigtablepb.MutateRowRequest{RowKey: key}}, writes, false)
 	if claim != nil {
 		defer s.scheduleRelease(ctx, claim, call)
 	}
@@ -83,18 +90,28 @@ func (s *Server) applyWithClaim(ctx context.Context, table *client.Table, reques
 	case err != nil:
 		write.Err = err
 	case write.IsWithheld:
-		write.Err = fmt.Errorf("row %.64q: %w", request.GetRowKey(), errEqualWrite)
+		write.Err = fmt.Errorf("row %.64q: %w", key, errEqualWrite)
 	default:
-		write.Err = apply()
+		// A claim that opens late may follow a resend that the region has forgotten.
+		if write.Err = call.CheckCaller(ctx); write.Err == nil {
+			write.Err = apply()
+		}
 	}
 	sendHeaderBeforeUnknown(ctx, write.Err)
 	return write.Err
 }
 
-// keyedRequest is a CheckAndMutateRowRequest or a ReadModifyWriteRowRequest.
-type keyedRequest interface {
-	proto.Message
-	GetRowKey() []byte
+// markUnavailableRepetition is markOutcomeUnknown for codes.Unavailable from a method that uses applyWithClaim.
+// A proxied call may be a resend whose claim could not be opened, and Google's clients do not retry these methods.
+func markUnavailableRepetition(ctx context.Context, methodName string, err error) error {
+	if err == nil || convertError(err).Code() != codes.Unavailable ||
+		methodName != "CheckAndMutateRow" && methodName != "ReadModifyWriteRow" && methodName != "DropRowRange" {
+		return err
+	}
+	if _, isProxied := getCallerHost(ctx); !isProxied {
+		return err
+	}
+	return markOutcomeUnknown(errors.New(convertError(err).Message())) // A wrapped status would keep its code.
 }
 
 // claimCall withholds the writes of call if it may be the resend of another gateway's. If it fails, no
@@ -170,11 +187,17 @@ func (c *callClaim) sendLastStep(step row.ClaimStep) { _, _ = c.sendStep(context
 func (c *callClaim) waitForBlockers(ctx context.Context, call *pending.Call) bool {
 	backoff := clock.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
 	// The region applies the timeout too, but its clock may stand still.
-	for startTime := time.Now(); time.Since(startTime) < row.ClaimTimeout && call.ProbeCaller(ctx); backoff.Sleep(ctx) {
-		if isMatch, err := c.sendStep(ctx, row.ClaimRenew); isMatch || err != nil {
+	startTime := time.Now()
+	for ; time.Since(startTime) < row.ClaimTimeout && call.ProbeCaller(ctx); backoff.Sleep(ctx) {
+		isMatch, err := c.sendStep(ctx, row.ClaimRenew)
+		if isMatch || errors.Is(err, client.ErrInvalid) { // The region has decided.
 			return isMatch
 		}
+		if err != nil {
+			break
+		}
 	}
+	c.isInterrupted = time.Since(startTime) < minConsumeDelay
 	return false
 }
 
@@ -220,7 +243,7 @@ func (c *callClaim) verifySuccesses(ctx context.Context) {
 func (s *Server) scheduleRelease(ctx context.Context, claim *callClaim, call *pending.Call) {
 	isUnknown := func(write *pending.Write) bool { return errors.Is(write.Err, client.ErrOutcomeUnknown) }
 	mayHaveWritten := slices.ContainsFunc(claim.writes, func(write *pending.Write) bool { return !write.IsWithheld && (write.Err == nil || isUnknown(write)) })
-	if claim.isBlocked && slices.ContainsFunc(claim.writes, isUnknown) && !errors.Is(ctx.Err(), context.Canceled) {
+	if claim.isBlocked && !claim.isInterrupted && slices.ContainsFunc(claim.writes, isUnknown) && !errors.Is(ctx.Err(), context.Canceled) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), consumeTimeout)
 		defer cancel()
 		hasConsumed, err := claim.sendStep(ctx, row.ClaimConsume)

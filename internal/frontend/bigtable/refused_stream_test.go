@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
@@ -111,5 +113,95 @@ func TestLateFirstAttemptThatMatchesAnUnappliedResendUndoesNoLaterWrite(t *testi
 		time.Sleep(time.Second)
 		requireStatus(t, codes.Unknown, "first attempt", caller.mutateRow(withAttempt(ctx, 0), "k1", write))
 		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestFirstAttemptThatReachesItsRegionAfterTheRetryWindowUndoesNoLaterWrite(t *testing.T) {
+	for methodName, write := range firstAttempts {
+		t.Run(methodName, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				ctx, cancel := context.WithTimeout(withProxyHeader(t.Context()), time.Hour)
+				defer cancel()
+				first, owner := f.dialBalancedGateway("first"), f.findOwner("k1")
+				require.NoError(t, first.mutateRow(ctx, "k2", deleteText))
+				time.Sleep(time.Second)
+				f.Fabric.Block("first", owner)
+				f.Fabric.ResetConnections("first", owner)
+				time.Sleep(time.Second)
+				go func() { _ = write(ctx, first) }()
+				time.Sleep(time.Second)
+				f.Fabric.Isolate("first-caller")
+				require.NoError(t, write(ctx, f.dialBalancedGateway("second")))
+				f.deleteWrittenRow("k1")
+				time.Sleep(2 * dedup.Window)
+				f.Fabric.Unblock("first", owner)
+				time.Sleep(time.Minute)
+				require.Empty(t, f.readValues(t, ""))
+			})
+		})
+	}
+}
+
+func TestDropRowRangeThatAProxyRefusesAfterItAppliedUndoesNoLaterWrite(t *testing.T) {
+	for _, target := range []string{`row_key_prefix: "k"`, "delete_all_data_from_table: true"} {
+		t.Run(target, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				ctx, first, second := withProxyHeader(t.Context()), f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
+				dropRows := func(caller stubs) error {
+					return getError(caller.admin.DropRowRange(ctx, parseMessage[adminpb.DropRowRangeRequest]("name: %q %s", tableName, target)))
+				}
+				require.NoError(t, f.mutateRow(t.Context(), "k1", putText))
+				f.Fabric.Block("first", "first-caller")
+				go func() { _ = dropRows(first) }()
+				time.Sleep(time.Second)
+				require.Empty(t, f.readValues(t, ""))
+				require.NoError(t, f.mutateRow(t.Context(), "k1", putText))
+				f.Fabric.CrashHost("first")
+				requireStatus(t, codes.Unknown, "first attempt", dropRows(second))
+				require.Len(t, f.readValues(t, ""), 1)
+				require.NoError(t, dropRows(second), "a deliberate repetition")
+				require.Empty(t, f.readValues(t, ""))
+			})
+		})
+	}
+}
+
+func TestRepetitionThatReachesNoServerGetsUnknown(t *testing.T) {
+	for _, methodName := range []string{"ReadModifyWriteRow", "CheckAndMutateRow"} {
+		t.Run(methodName, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				ctx, write := withProxyHeader(t.Context()), firstAttempts[methodName]
+				first, second := f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
+				f.Fabric.Block("first", "first-caller")
+				go func() { _ = write(ctx, first) }()
+				time.Sleep(50 * time.Millisecond)
+				f.deleteWrittenRow("k1")
+				f.Fabric.CrashHost("first")
+				owner := f.findOwner("k1")
+				f.Fabric.Block("second", owner)
+				f.Fabric.ResetConnections("second", owner)
+				time.Sleep(time.Second)
+				requireStatus(t, codes.Unknown, "first attempt", write(ctx, second))
+				requireStatus(t, codes.Unavailable, "", write(t.Context(), second))
+			})
+		})
+	}
+}
+
+func TestProxiedAppendThatTimesOutBeforeItsWriteFailsNoEqualAppend(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, results := withProxyHeader(t.Context()), make(chan error)
+		slow, other := f.dialBalancedGateway("slow"), f.dialBalancedGateway("other")
+		require.NoError(t, appendToRow(ctx, slow))
+		time.Sleep(time.Second)
+		f.Fabric.SetLinkDelay("slow", "slow-caller", time.Second, time.Second)
+		go func() { results <- appendToRow(ctx, slow) }()
+		time.Sleep(100 * time.Millisecond) // Its claim is open, and it waits for a ping.
+		shortContext, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		require.Error(t, appendToRow(shortContext, other))
+		require.NoError(t, <-results)
+		require.NoError(t, appendToRow(ctx, other))
+		require.Len(t, f.readNewestValue("k1"), 3)
 	})
 }

@@ -192,7 +192,7 @@ func (s *Server) registerService(description grpc.ServiceDesc, service any) {
 	for index, method := range streams {
 		streams[index].Handler = func(service any, stream grpc.ServerStream) error {
 			startTime := time.Now()
-			result := convertError(s.admitCall(method.Handler, service, stream))
+			result := convertError(markUnavailableRepetition(stream.Context(), method.StreamName, s.admitCall(method.Handler, service, stream)))
 			s.callDurations.WithLabelValues(method.StreamName, result.Code().String()).Observe(time.Since(startTime).Seconds())
 			return result.Err()
 		}

@@ -171,7 +171,7 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 		return nil, err
 	}
 	var response *bigtablepb.CheckAndMutateRowResponse
-	err = s.applyWithClaim(ctx, table.Table, request, func() (err error) {
+	err = s.applyWithClaim(ctx, table.Table, request, request.RowKey, func() (err error) {
 		response, err = s.checkAndMutate(ctx, table, request)
 		return err
 	})
@@ -302,7 +302,7 @@ func (s *dataService) ReadModifyWriteRow(ctx context.Context, request *bigtablep
 		}
 	}
 	var result client.Result
-	err = s.applyWithClaim(ctx, table.Table, request, func() (err error) {
+	err = s.applyWithClaim(ctx, table.Table, request, request.RowKey, func() (err error) {
 		result, err = table.Mutate(ctx, extension.RoundToMilliseconds(mutation)) // as Google's clients round their clocks
 		return err
 	})

@@ -39,6 +39,11 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "AProxyRefusesAfterItApplied",
 	},
 	{
+		"gateway: a write without a record follows a late claim only if its caller is waiting",
+		"frontend/bigtable/claim.go", "write.Err = call.CheckCaller(ctx); write.Err == nil", "write.Err == nil",
+		"frontend/bigtable", "ReachesItsRegionAfterTheRetryWindow",
+	},
+	{
 		"gateway: a request id is in the file before it is sent",
 		"frontend/bigtable/pending/call.go", "write.record.storeID(id)", "",
 		"frontend/bigtable", "ResendAfterCrash",

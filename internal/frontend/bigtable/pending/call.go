@@ -331,6 +331,11 @@ func (c *Call) checkCallerLiveness(ctx context.Context, id row.RequestID) error 
 	return nil
 }
 
+// CheckCaller is checkCallerLiveness for a write without a record, whose protection against a resend has just begun.
+func (c *Call) CheckCaller(ctx context.Context) error {
+	return c.checkCallerLiveness(ctx, row.NewRequestID(time.Now()))
+}
+
 // ProbeCaller reports whether the caller is waiting for the reply. A ping delivers its earlier cancellation.
 func (c *Call) ProbeCaller(ctx context.Context) bool {
 	c.tracker.mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -179,11 +180,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 		time.AfterFunc(ackDelay, func() { c.insertFrame(frame[:]) })
 		return len(data), nil
 	}
-	output := data
+	output, trailersOffset := data, -1
 	c.sent.scanFrames(data, func(head frameHead, endOffset int) {
 		switch {
 		case head.frameType == http2.FrameHeaders && head.flags.Has(http2.FlagHeadersEndStream):
-			c.awaitAck(head.streamID, nil)
+			if c.awaitAck(head.streamID, nil) {
+				trailersOffset = endOffset - frameHeaderBytes
+			}
 		case head.frameType == http2.FrameRSTStream && head.value == uint64(http2.ErrCodeCancel) && c.avoidsCancel.Load():
 			c.output = append(c.output[:0], output...)
 			output = c.output
@@ -192,6 +195,11 @@ func (c *Conn) Write(data []byte) (int, error) {
 			c.isDraining.Store(true)
 		}
 	})
+	// nginx stops reading if its buffer ends with the trailers, unless it has a ping to acknowledge. The payload 0 confirms nothing.
+	if trailersOffset >= 0 && !c.IsGoOrCLibraryPeer() && !c.IsJavaLibraryPeer() {
+		c.output = slices.Insert(append(c.output[:0], output...), trailersOffset, encodePing(0)...)
+		output = c.output
+	}
 	length, err := c.writeWithDueFrames(output)
 	return min(length, len(data)), err
 }
