@@ -9,4 +9,4 @@ Status: fixed.
 - **Failed attempts:** That limit on a server's sockets halved the rate of large gets by clients with small receive buffers, because each reply held its memory for longer. Retries alone did not fix the upload.
 - **Test:** `TestBlockedWriteResumesAfterAShortRead`, `TestRetriedWriteKeepsItsBytesAndDeadline`, `TestBlockedConnectionHoldsFewUnsentBytes`.
 - **Cost:** A timer for each write that may block, and more wakeups for a client's large request.
-- **Limit:** A proxy at 36 KiB/s also needed the fix of [H140](bug-H140-closed-window-ends-connection.md). Earlier clients, and one with its own `Config.Network`, have no limit on unsent bytes.
+- **Limit:** Slower proxies are the subject of [H140](bug-H140-closed-window-ends-connection.md). Earlier clients, and one with its own `Config.Network`, have no limit on unsent bytes.
