@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func (c *testCluster) truncateJournal(node *testNode, sizeBytes int) {
@@ -104,6 +105,23 @@ func TestMissingJournalFileNeedsAnAcceptedLoss(t *testing.T) {
 		c.declareGone(c.nodes[1:]...)
 		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
 		c.startNode(c.nodes[2])
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
+func TestFileThatAnEarlierReleaseRemovedNeedsNoAcceptedLoss(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.crashAfterTenRecords()
+		for _, node := range c.nodes[:2] { // After a rollback, release 0.4.0 has written the journal, and left a sentinel.
+			c.removeEndMarkTag(node)
+			sentinel, err := node.disk.CreateFile(testDirectory + ".written-000000000001e9d5")
+			require.NoError(c, err)
+			require.NoError(c, sentinel.Close())
+			c.startNode(node)
+		}
+		c.declareGone(c.nodes[2])
+		openbug.RequireCorrect(c, log.recoverLog() == nil, "the log awaits an accepted loss although two disks have all its records")
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }
