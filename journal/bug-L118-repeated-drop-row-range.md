@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** Two more writes for each such call.
 
-**Not covered.** gRPC repeats the calls of an admin too, and a repeated `CreateTable` got `AlreadyExists`. A claim needs a region, which these calls may lack.
+**Not covered.** gRPC repeats the calls of an admin too, which became [L123](bug-L123-repeated-admin-call.md).

@@ -205,3 +205,31 @@ func TestProxiedAppendThatTimesOutBeforeItsWriteFailsNoEqualAppend(t *testing.T)
 		require.Len(t, f.readNewestValue("k1"), 3)
 	})
 }
+
+func TestProxiedAdminCallAppliesOnlyAfterItsHeadersHaveArrived(t *testing.T) {
+	for methodName, deleteCells := range map[string]writeFunc{
+		"DeleteTable": func(ctx context.Context, caller stubs) error {
+			return getError(caller.admin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: tableName}))
+		},
+		"ModifyColumnFamilies": func(ctx context.Context, caller stubs) error {
+			return getError(caller.admin.ModifyColumnFamilies(ctx, parseMessage[adminpb.ModifyColumnFamiliesRequest](
+				`name: %q modifications { id: "a" drop: true }`, tableName)))
+		},
+	} {
+		t.Run(methodName, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				ctx, first, results := withProxyHeader(t.Context()), f.dialBalancedGateway("first"), make(chan error, 1)
+				require.NoError(t, first.mutateRow(t.Context(), "k1", putText))
+				f.Fabric.Block("first", "first-caller")
+				go func() { results <- deleteCells(ctx, first) }()
+				time.Sleep(headerConfirmationTimeout + time.Second)
+				require.Len(t, f.readValues(t, ""), 1, "the proxy could still refuse the stream")
+				f.Fabric.Unblock("first", "first-caller")
+				requireStatus(t, codes.Unavailable, "", <-results)
+				require.Len(t, f.readValues(t, ""), 1)
+				require.NoError(t, deleteCells(ctx, first))
+				require.Error(t, f.mutateRow(t.Context(), "k1", putText))
+			})
+		})
+	}
+}

@@ -205,7 +205,7 @@ func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
 	return func(service any, stream grpc.ServerStream) error {
 		ctx, cancel := reserveReplyTime(stream.Context())
 		defer cancel()
-		response, err := handler(service, ctx, stream.RecvMsg, nil)
+		response, err := handler(service, ctx, stream.RecvMsg, preventAdminRepetition)
 		if err != nil {
 			return err
 		}

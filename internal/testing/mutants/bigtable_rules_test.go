@@ -44,6 +44,11 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "ReachesItsRegionAfterTheRetryWindow",
 	},
 	{
+		"gateway: a proxied change of a table waits until the proxy has the headers of its reply",
+		"frontend/bigtable/pingconn/pingconn.go", "case <-ctx.Done():\n\t\treturn false", "case <-ctx.Done():\n\t\treturn true",
+		"frontend/bigtable", "AfterItsHeadersHaveArrived",
+	},
+	{
 		"gateway: a request id is in the file before it is sent",
 		"frontend/bigtable/pending/call.go", "write.record.storeID(id)", "",
 		"frontend/bigtable", "ResendAfterCrash",

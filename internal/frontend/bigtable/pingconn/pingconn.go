@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 )
@@ -59,6 +60,8 @@ type Conn struct {
 	// probeTimer is nil before StartProbing.
 	probeTimer    atomic.Pointer[time.Timer]
 	probeInterval atomic.Int64
+	// headerProbes has a channel for each stream whose headers ConfirmHeaders waits to be written.
+	headerProbes sync.Map
 
 	writeMutex sync.Mutex
 	sent       frameScanner
@@ -187,6 +190,10 @@ func (c *Conn) Write(data []byte) (int, error) {
 			if c.awaitAck(head.streamID, nil) {
 				trailersOffset = endOffset - frameHeaderBytes
 			}
+		case head.frameType == http2.FrameHeaders:
+			if probed, isFound := c.headerProbes.LoadAndDelete(head.streamID); isFound {
+				c.awaitAck(0, probed.(chan struct{}))
+			}
 		case head.frameType == http2.FrameRSTStream && head.value == uint64(http2.ErrCodeCancel) && c.avoidsCancel.Load():
 			c.output = append(c.output[:0], output...)
 			output = c.output
@@ -221,6 +228,22 @@ func (c *Conn) SendProbe() <-chan struct{} {
 	c.awaitAck(0, probed)
 	go c.insertFrame(nil)
 	return probed
+}
+
+// ConfirmHeaders sends the reply headers of the call with ctx, and reports whether the peer has read them before ctx ends.
+func (c *Conn) ConfirmHeaders(ctx context.Context) bool {
+	streamID, probed := GetStreamID(ctx), make(chan struct{})
+	c.headerProbes.Store(streamID, probed) // gRPC writes on another goroutine, so SendProbe could precede the headers.
+	defer c.headerProbes.Delete(streamID)
+	if grpc.SendHeader(ctx, nil) != nil {
+		return false
+	}
+	select {
+	case <-probed:
+		return !c.HasEnded() && ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (c *Conn) insertFrame(frame []byte) {
