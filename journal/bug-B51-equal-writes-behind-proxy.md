@@ -20,6 +20,8 @@ Status: open. Fixed unless a confirmed reply can still be lost: behind an HTTP/2
 
 **Remains.** Behind an HTTP/2 proxy, the second call still fails if it has an aggregate input, or if it would undo a write or deletion between the two. Through nginx, that was 1 to 2% of such calls. Since the fix of [L113](bug-L113-proxied-batch-applied-twice.md), so does its repetition with the same timestamps. Without `X-Forwarded-For`, all machines count as one. A Python batch that would undo a write also fails at a second gateway.
 
+Other equal writes are taken for resends too: the repetition of a Python batch from about its deadline on ([L33](bug-L33-resend-to-running-gateway.md), [L51](bug-L51-resend-of-delayed-batch.md)), and behind such a proxy one beside a call that was resent ([L106](bug-L106-late-marked-attempt-behind-proxy.md)), timed out ([B109](bug-B109-timeout-fails-equal-calls.md)) or runs for over 5 s ([B82](bug-B82-limit-fails-equal-writes.md)).
+
 **Why that has no fix.** The proxy, or Python's gRPC library, confirms a reply that it may still lose. The equal call then brings the same bytes as a resend, as in the two runs of L39. `TestEqualWriteOfAnotherProxiedCallerApplies` and `TestResendThroughProxyUndoesNoLaterWrite` demand opposite outcomes for such a call. The gateway chooses the one that loses no data.
 
 **Rejected.** Applying the call, always or shortly after the first, lets a resend undo a write again: the backoff of Google's clients has no lower bound. Acknowledging it would lose an input.

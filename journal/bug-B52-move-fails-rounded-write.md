@@ -1,6 +1,6 @@
 # B52: a move made Bigtable writes fail with `InvalidArgument`
 
-Status: fixed.
+Status: open. The reported case is fixed. `TestMergeFailsNoRoundedWrite` shows the limit below, and is expected to fail. No fix of it was tried.
 
 **Found by** an independent model tester, review of the gateway's fixes. The fix of [L35](bug-L35-rounding-hides-write.md) caused it, so no release has it.
 

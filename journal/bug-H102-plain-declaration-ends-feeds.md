@@ -10,3 +10,4 @@ Status: open. Fixed for consumers, and for instants up to each region's last rec
 - **What remains:** A restore, or a feed's start or end, between a region's last record and its reopening is refused.
 - **Failed attempt:** Accepting those times caused [W94](bug-W94-feeds-after-old-disks.md).
 - **Proof that no fix exists:** In one history the region is idle in that interval. In another it acknowledges a write, and the remaining disks are then replaced by copies from before it. Those disks and the metastore are equal in both, so an answer for the first is wrong for the second.
+- **Merges:** Since the fix of [H130](bug-H130-merge-ends-lagging-consumer.md), such a region does not merge for 1.5 times the change retention, even if it is empty.

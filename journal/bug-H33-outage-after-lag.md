@@ -1,6 +1,6 @@
 # H33: without coordinators, one lag made a later crash stop the other servers
 
-Status: fixed.
+Status: open. The reported case is fixed. `TestLagAtTheStartOfACoordinatorOutageCostsNoSegment` shows the limit below, and is expected to fail. No fix of it was tried.
 
 **Found by** an independent model tester, leases.
 

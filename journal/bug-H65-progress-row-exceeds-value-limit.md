@@ -1,6 +1,6 @@
 # H65: the progress of `replicate` outgrew its cell
 
-Status: fixed.
+Status: open. The reported case is fixed. `TestProgressWithThousandsOfLongBoundariesFitsOneCell` shows the limit below, and is expected to fail. No fix of it was tried.
 
 - **Found by:** independent model tester, changes.
 - **Symptom:** With 800 boundaries of 4,000 bytes, every round failed.

@@ -62,6 +62,8 @@ The Go and Python clients put no id or attempt number in a call. So every gatewa
 | In a proxy that is built on gRPC's Go or C library and adds no forwarding header | A direct caller's repetition |
 | Unread in a blocked Python program, whose batch has no current timestamp. The resend reaches another gateway, or follows a transparent proxy's close. | The same batch of a program that has read the reply and connected again |
 
+A late first attempt with a current timestamp also applies if skewed clocks hide its order, or on macOS: the limits of [L106](bug-L106-late-marked-attempt-behind-proxy.md) and [L110](bug-L110-proxied-attempt-in-paused-gateway.md).
+
 **Fourth fix: claims at a new owner.** After the retry window, a move, split, merge or failover forgot an open claim. The manifest now has the newest 64, at 56 bytes each, and a standby keeps those of the ids that it forgets. The test is `TestClaimOutlastsTheRetryWindowAtANewOwner`.
 
 **Why the limits have no fix.** The Go client resends until its context ends, so no time makes a lost reply safe to forget. A store of n bits cannot distinguish all subsets of n + 1 calls. So two histories leave the same state, although a call W lost its reply in one and was confirmed in the other. An equal call then is a resend in the first and deliberate in the second, as in the two runs above. A filter with false positives, or refusing writes when the store is full, chooses to fail the deliberate ones, until every write fails. A larger store only moves these limits:

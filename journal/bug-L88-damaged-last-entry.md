@@ -16,7 +16,7 @@ Status: open. Fixed unless the disk reads as it did before that entry.
 
 **Cost.** If every remaining original disk has a [torn write](bug-H131-torn-write-beside-replaced-disks.md) or other new damage in its journal, the flag is needed too. Such a start reads all log states. About one write in 150 takes another block. `InspectLogResponse` has a new field, which earlier releases ignore and do not send. They drop damage records. A disk that cannot append keeps the damaged file.
 
-**What remains.** A disk that has dropped its last write, or a whole file with its [sentinel](bug-L117-missing-journal-file.md), or reads zeros from exactly the end of an entry's marker to the end of that block. In a file of release 0.4.0 or earlier, an entry that is missing, zeroed, truncated, or damaged in both its header and its first record.
+**What remains.** An older copy of a disk, which has the same id ([L8](bug-L8-declare-gone-counts-empty-disks.md), [W94](bug-W94-feeds-after-old-disks.md)). A disk that has dropped its last write, or a whole file with its [sentinel](bug-L117-missing-journal-file.md), or reads zeros from exactly the end of an entry's marker to the end of that block. In a file of release 0.4.0 or earlier, an entry that is missing, zeroed, truncated, or damaged in both its header and its first record.
 
 **Proof that no check of the disk is complete.** Take one history that ends before the last append, and one in which it is acknowledged and the disk then drops it. The remaining disk and the metastore are equal in both, so recovery decides both alike. It can keep the record only by also waiting in the first, which is every plain declaration beside restarted servers.
 

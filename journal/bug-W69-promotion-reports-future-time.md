@@ -1,6 +1,6 @@
 # W69: `table promote` printed a time after missing writes
 
-Status: fixed.
+Status: open. The reported case is fixed. `TestPromotionAfterAnUnseenBackwardStepReportsNoTimeAfterAMissingWrite` shows the limit below, and is expected to fail.
 
 - **Found by:** a lead of an independent model tester, clocks.
 - **Symptom:** The source's time was 40 s ahead, and stepped back. The copy lacked the next write, and `promote` reported every change up to 37 s after it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestRegionsWithATTLMergeOnlyAfterAHoldOfExpiry(t *testing.T) {
@@ -34,5 +35,36 @@ func TestRegionsWithATTLMergeOnlyAfterAHoldOfExpiry(t *testing.T) {
 		require.NoError(t, f.client.ConfirmTime(ctx))
 		time.Sleep(5 * time.Second)
 		require.NoError(t, f.table.MergeRegion(ctx, key))
+	})
+}
+
+func TestEmptiedRegionWithATTLMergesDuringAHoldOfExpiry(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		require.NoError(t, f.client.SetSettings(ctx, client.Settings{}))
+		require.NoError(t, f.table.SplitRegion(ctx, []byte("m")))
+		require.NoError(t, f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: family, MaxVersions: 1, TTL: 24 * time.Hour}}}))
+		f.mutateRow(newPut("a", "v"))
+		f.mutateRow(newPut("x", "v"))
+		time.Sleep(time.Minute)
+		f.KillCoordinator("coordinator-1")
+		f.GetClock("coordinator-1").SetOffset(time.Hour)
+		f.StartCoordinator("coordinator-1")
+		time.Sleep(10 * time.Second)
+		status, err := f.client.GetStatus(ctx)
+		require.NoError(t, err)
+		require.True(t, status.ExpiryHeld)
+		require.NoError(t, f.table.DeleteRange(ctx, client.Range{End: []byte("m")}))
+		countRegions := func() int {
+			time.Sleep(2 * time.Minute)
+			regions, err := f.table.ListRegions(ctx)
+			require.NoError(t, err)
+			return len(regions)
+		}
+		regionCountDuringHold := countRegions()
+		require.NoError(t, f.client.ConfirmTime(ctx))
+		require.Equal(t, 1, countRegions())
+		openbug.RequireCorrect(t, regionCountDuringHold == 1, "the table had %d regions during the hold", regionCountDuringHold)
 	})
 }

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // ingestRowAround ingests row100, and calls interrupt during the first upload.
@@ -151,4 +153,18 @@ func TestRepeatedUploadDetectsOnlyARepairSinceItsBeginning(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUploadIsRepeatedAfterClusterTimeHasCaughtUp(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("row100", "before"))
+		f.stepClocks(-20*time.Second, coordinatorNames...)
+		err := f.ingestRowAround(func() {
+			time.Sleep(20 * time.Second)
+			require.NoError(t, regionChanges["move"](f))
+		})
+		openbug.RequireCorrect(t, !errors.Is(err, client.ErrInvalid), "Ingest failed without a clock repair: %v", err)
+		require.NoError(t, err)
+	})
 }

@@ -5,6 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestConcurrentNativeWriteFailsNoRoundedWriteAcrossOwners(t *testing.T) {
@@ -48,5 +51,24 @@ func TestUnheldTimestampOfAMergedRegionHidesNoRoundedWrite(t *testing.T) {
 		require.NoError(t, f.native.CompactRegion(t.Context(), []byte("k1")))
 		require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), ""))
 		requireStatus(t, codes.InvalidArgument, "same millisecond", f.mutateRow(t.Context(), "k7", write))
+	})
+}
+
+func TestMergeFailsNoRoundedWrite(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.useMicroseconds()
+		require.NoError(t, f.native.SplitRegion(t.Context(), []byte("k5")))
+		require.NoError(t, f.setNatively("k8", "updates the route"))
+		for _, key := range []string{"k1", "k7"} { // Both regions then hold native writes.
+			require.NoError(t, f.mutateRow(t.Context(), key, formatSetNow("first")))
+		}
+		sleepIntoNextMillisecond()
+		write := formatSetNow("concurrent")
+		require.NoError(t, f.setNatively("k1", "native"))
+		require.NoError(t, f.native.MergeRegion(t.Context(), []byte("k1")))
+		err := f.mutateRow(t.Context(), "k1", write)
+		openbug.RequireCorrect(t, status.Code(err) != codes.InvalidArgument, "the write failed after the merge: %v", err)
+		require.NoError(t, err)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func newSortedRun(mutations ...*client.Mutation) client.SortedRun {
@@ -186,18 +187,31 @@ func TestRaisedTTLRecopiesARowBeyondOneReply(t *testing.T) {
 	})
 }
 
-func TestProgressWithLongBoundariesFitsOneCell(t *testing.T) {
+func newCursorWithLongBoundaries(positionCount int) client.ChangeCursor {
 	random, cursor := rand.NewChaCha8([32]byte{}), client.ChangeCursor{}
 	var start []byte
-	for index := range 1500 {
+	for index := range positionCount {
 		end := make([]byte, 4000)
 		_, _ = random.Read(end)
 		cursor.Positions, start = append(cursor.Positions, client.ChangePosition{Keys: client.Range{Start: start, End: end}, Time: int64(index)}), end
 	}
+	return cursor
+}
+
+func TestProgressWithLongBoundariesFitsOneCell(t *testing.T) {
+	cursor := newCursorWithLongBoundaries(1500)
 	encoded, err := encodeProgress(progress{Applied: cursor, Pending: &cursor})
 	require.NoError(t, err)
 	require.Less(t, len(encoded), row.MaxValueBytes)
 	var decoded progress
 	require.NoError(t, decodeProgress(encoded, &decoded))
 	require.True(t, reflect.DeepEqual(progress{Applied: cursor, Pending: &cursor}, decoded))
+}
+
+func TestProgressWithThousandsOfLongBoundariesFitsOneCell(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	cursor := newCursorWithLongBoundaries(4500)
+	encoded, err := encodeProgress(progress{Applied: cursor})
+	require.NoError(t, err)
+	openbug.RequireCorrect(t, len(encoded) <= row.MaxValueBytes, "the progress has %d bytes, above row.MaxValueBytes", len(encoded))
 }

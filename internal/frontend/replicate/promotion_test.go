@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func (s site) stepClusterTime(offset time.Duration) {
@@ -136,4 +137,19 @@ func TestPromotionReportsNoTimeAfterAMissingWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPromotionAfterAnUnseenBackwardStepReportsNoTimeAfterAMissingWrite(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runSites(t, func(f *fixture) {
+		const offset = -time.Minute
+		time.Sleep(-2 * offset)
+		require.NoError(f, f.runOnce())
+		f.source.stepClusterTime(offset)
+		writeTime := time.Now().Add(offset)
+		f.putRow(f.source.table, "7", "missing")
+		promotion, err := Promote(f.Context(), f.destination.client, tableName)
+		require.NoError(f, err)
+		openbug.RequireCorrect(f, promotion.CompleteUntil.Before(writeTime), "CompleteUntil is %v after the missing write", promotion.CompleteUntil.Sub(writeTime))
+	})
 }

@@ -38,17 +38,45 @@ func blockTxns(kv metastore.KV, isBlocked *atomic.Bool, released <-chan struct{}
 	})
 }
 
+// newOutageLog returns a log of c.nodes[0] whose transactions are delayed as by blockTxns.
+func (c *testCluster) newOutageLog(lease *outageLease, isBlocked *atomic.Bool, released <-chan struct{}) *testLog {
+	node := c.nodes[0]
+	node.environment.Metastore = blockTxns(c.serverKV, isBlocked, released)
+	log := &testLog{cluster: c, incarnation: node.record.Incarnation, Writer: NewWriter(Config{
+		Environment: node.environment, Incarnation: node.record.Incarnation, ServerID: node.record.Id, Store: node.store, Lease: lease,
+	})}
+	c.closers = append(c.closers, log.abortWriter)
+	time.Sleep(time.Second)
+	log.writeRecords(1, 100)
+	return log
+}
+
+func TestLagAtTheStartOfACoordinatorOutageCostsNoSegment(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	for killedIndex := range 3 {
+		runCluster(t, 4, 1, func(c *testCluster) {
+			lease, isBlocked := &outageLease{}, &atomic.Bool{}
+			log := c.newOutageLog(lease, isBlocked, nil)
+			isBlocked.Store(true)
+			time.AfterFunc(1500*time.Millisecond, func() { lease.isCutOff.Store(true) })
+			lagging := log.listActiveNodes()[1]
+			lagging.delaySyncs(func() time.Duration { return 400 * time.Millisecond })
+			log.writeRecords(1, 100)
+			lagging.disk.SetFault(nil)
+			time.Sleep(5 * time.Second)
+			c.killNode(c.nodes[1+killedIndex])
+			require.NoError(c, log.appendRecord(100))
+			time.Sleep(30 * time.Second)
+			openbug.RequireCorrect(c, log.getAcknowledgedCount() == len(log.positions), "a record is unacknowledged after 30 s with three live servers")
+		})
+	}
+}
+
 func TestLagWithoutCoordinatorsCostsNoSegment(t *testing.T) {
 	for killedIndex := range 3 {
 		runCluster(t, 4, 1, func(c *testCluster) {
 			lease, node, outageEnd := &outageLease{}, c.nodes[0], make(chan struct{})
-			node.environment.Metastore = blockTxns(c.serverKV, &lease.isCutOff, outageEnd)
-			log := &testLog{cluster: c, incarnation: node.record.Incarnation, Writer: NewWriter(Config{
-				Environment: node.environment, Incarnation: node.record.Incarnation, ServerID: node.record.Id, Store: node.store, Lease: lease,
-			})}
-			c.closers = append(c.closers, log.abortWriter)
-			time.Sleep(time.Second)
-			log.writeRecords(1, 100)
+			log := c.newOutageLog(lease, &lease.isCutOff, outageEnd)
 			segmentCount := len(lease.getSegments())
 
 			lease.isCutOff.Store(true)
