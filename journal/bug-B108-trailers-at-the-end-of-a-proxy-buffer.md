@@ -12,6 +12,6 @@ Status: fixed.
 
 **Tests.** `TestProxyGetsAPingBeforeAndAfterWatchedTrailers` checks the frames. No test runs nginx.
 
-**Cost.** One more ping for each reply to a proxied write. A proxy that receives the second ping only after it has finished still leaves the reply unconfirmed.
+**Cost.** One more ping for each reply to a proxied write. A proxy that receives the second ping only after it has finished still leaves the reply unconfirmed. The known issues list that under [B51](bug-B51-equal-writes-behind-proxy.md), and no test shows it.
 
 **Rejected.** Confirming a reply by a ping before its trailers. A proxy that then loses the gateway fails the call, and its resend would apply again.

@@ -15,3 +15,5 @@ The first form of this fix let a late first attempt match the record of a resend
 **Tests.** `TestCallThatAProxyRefusesAfterItAppliedUndoesNoLaterWrite`, `TestLateFirstAttemptThatMatchesAnUnappliedResendUndoesNoLaterWrite`; `TestEqualProxiedAppendsAllApply` guards the other direction.
 
 **Cost.** Those of claims, only behind such a proxy: two more writes for each call, and a ping and a third for a repeated conditional one. A Python load of such writes fell from 930 to 650 calls a second, on four shared cores, in one run each. Equal calls cost more, because they wait for each other: 32 Go callers of one counter behind HAProxy made 1,170 and 1,540 increments a second, against 6,260 and 8,650 with 0.4.0. A gateway's crash stops them for 5 s. No call of the Python load failed without a fault, but others did: [B108](bug-B108-trailers-at-the-end-of-a-proxy-buffer.md) and [B109](bug-B109-timeout-fails-equal-calls.md). After a lost reply, the next equal call can get `Unknown`, even if a marked resend has succeeded.
+
+**Remains.** Servers of 0.3.0 and 0.4.0 have no claims. With either, a repeated `DropRowRange` through gateways of this release deleted a later write. The known issues list that under [L39](bug-L39-resend-to-other-gateway.md), and no Go test shows it.

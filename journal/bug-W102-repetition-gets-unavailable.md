@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** A first attempt that is refused during an outage or an overload gets `Unknown` too.
 
-**Not covered.** `MutateRow` and `MutateRows` keep `Unavailable`, so that clients go on retrying. By the code, a repeated one that its client does not retry, as with a server timestamp, can end with it.
+**Not covered.** `MutateRow` and `MutateRows`, which are [W105](bug-W105-repeated-mutation-gets-unavailable.md).

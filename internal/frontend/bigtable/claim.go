@@ -104,8 +104,25 @@ func (s *Server) applyWithClaim(ctx context.Context, table *client.Table, reques
 // markUnavailableRepetition is markOutcomeUnknown for codes.Unavailable from a method that uses applyWithClaim.
 // A proxied call may be a resend whose claim could not be opened, and Google's clients do not retry these methods.
 func markUnavailableRepetition(ctx context.Context, methodName string, err error) error {
-	if err == nil || convertError(err).Code() != codes.Unavailable ||
-		methodName != "CheckAndMutateRow" && methodName != "ReadModifyWriteRow" && methodName != "DropRowRange" {
+	if methodName != "CheckAndMutateRow" && methodName != "ReadModifyWriteRow" && methodName != "DropRowRange" {
+		return err
+	}
+	return markProxiedUnavailable(ctx, err)
+}
+
+// markUnrepeatableCall is markUnavailableRepetition for a whole MutateRow or MutateRows, if a client may not
+// resend one of its sources. A marked resend keeps codes.Unavailable, because its client does retry.
+func markUnrepeatableCall[Source rowWrite](ctx context.Context, err error, sources ...Source) error {
+	if err == nil || parseAttempt(ctx).isResend ||
+		!slices.ContainsFunc(sources, func(source Source) bool { return !hasToken(source) && !isRepeatable(source) }) {
+		return err
+	}
+	return markProxiedUnavailable(ctx, err)
+}
+
+// markProxiedUnavailable is markOutcomeUnknown if err has codes.Unavailable and the call is proxied.
+func markProxiedUnavailable(ctx context.Context, err error) error {
+	if err == nil || convertError(err).Code() != codes.Unavailable {
 		return err
 	}
 	if _, isProxied := getCallerHost(ctx); !isProxied {

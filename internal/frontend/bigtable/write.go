@@ -36,7 +36,8 @@ const (
 var errOvertakenEntry = errors.New("a retry would follow a later entry of the same row")
 
 // MutateRow changes one row atomically.
-func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
+func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateRowRequest) (_ *bigtablepb.MutateRowResponse, err error) {
+	defer func() { err = markUnrepeatableCall(ctx, err, request) }()
 	table, err := s.openTable(ctx, request)
 	if err != nil {
 		return nil, parseAttempt(ctx).markRefusal(err)
@@ -67,7 +68,8 @@ func sendHeaderBeforeUnknown(ctx context.Context, err error) {
 // it has started to write it fails only entries, because after an error of the
 // whole call clients send all of them again. The reply is one message, because a client
 // that receives only some outcomes resends the other entries, which no claim identifies.
-func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream bigtablepb.Bigtable_MutateRowsServer) error {
+func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream bigtablepb.Bigtable_MutateRowsServer) (err error) {
+	defer func() { err = markUnrepeatableCall(stream.Context(), err, request.Entries...) }()
 	ctx, cancel := reserveReplyTime(stream.Context())
 	defer cancel()
 	table, err := s.openTable(ctx, request)
