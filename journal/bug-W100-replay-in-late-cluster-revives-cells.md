@@ -8,5 +8,5 @@ Status: fixed.
 - **Fix:** The replay waits for a lead of up to 10 s. Beyond it, a restore is refused if it replays a raise, or if its requested instant has an expired cell that its target would retain.
 - **Test:** `TestReplayInAClusterWithAnEarlierTimeRevivesNoCell`.
 - **Cost:** That wait, and the refusal until the clocks are corrected or have reached that time.
-- **Limit:** The latest state with `--no-ttl` is never refused, as in [B93](bug-B93-latest-state-in-a-hold-is-refused.md). A latest state without a raise expires cells by cluster time, because its watermark stays ahead after a backward step. Both are [W103](bug-W103-latest-state-has-expired-cells.md).
+- **Limit:** This fix exempted the latest state with `--no-ttl` or without a raise, which is [W103](bug-W103-latest-state-has-expired-cells.md).
 - **Rejected:** A TTL clock in the future would lose cells if the source's time was the wrong one.

@@ -110,8 +110,14 @@ func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys r
 	parts = slices.DeleteFunc(parts, func(part metastore.SnapshotPart) bool { return part.GetKeys().Intersect(keys).IsEmpty() })
 	var files []*pb.StoredFile
 	holdTime := a.timeKeeper.ReadClock().GetHoldTime()
+	var checkpointRevision int64
+	if holdTime != 0 {
+		if checkpointRevision, err = a.store.GetTimeCheckpointRevision(ctx); err != nil {
+			return snapshot, nil, err
+		}
+	}
 	for index, part := range parts {
-		parts[index], files = part.InferHoldTime(snapshot, holdTime), append(files, listStoredFiles(part.Manifest)...)
+		parts[index], files = part.InferHoldTime(snapshot, holdTime, checkpointRevision), append(files, listStoredFiles(part.Manifest)...)
 	}
 	survey, _ := a.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having its copies.
 	lostIndex := slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool {

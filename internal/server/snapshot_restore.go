@@ -86,5 +86,9 @@ func (s *Server) loadPart(ctx context.Context, partID uint64) (metastore.Snapsho
 	if err != nil {
 		return metastore.SnapshotPart{}, translateError(err)
 	}
-	return parts[0].InferHoldTime(snapshot, holdTime), nil
+	checkpointRevision, err := s.metastore.GetTimeCheckpointRevision(ctx)
+	if err != nil {
+		return metastore.SnapshotPart{}, translateError(err)
+	}
+	return parts[0].InferHoldTime(snapshot, holdTime, checkpointRevision), nil
 }

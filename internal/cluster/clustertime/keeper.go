@@ -18,7 +18,7 @@ import (
 const MaxStep = 15 * time.Minute
 
 const (
-	checkpointKey      = "cluster/time"
+	checkpointKey      = metastore.TimeCheckpointKey
 	checkpointInterval = pb.TimeCheckpointInterval
 	pollInterval       = 500 * time.Millisecond
 	// startInterval replaces pollInterval until the keeper has a time.

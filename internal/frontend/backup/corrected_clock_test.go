@@ -60,13 +60,19 @@ func (f fixture) followUntilAfterExpiry() (expired tableState, standby fixture) 
 func TestClusterWithAnEarlierTimeRefusesAStateWithAnExpiredCell(t *testing.T) {
 	runWithRetention(t, time.Hour, func(f fixture) {
 		expired, standby := f.followUntilAfterExpiry()
-		_, err := Restore(f.Context(), standby.client, "refused", f.store, RestoreOptions{At: expired.instant})
-		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
-		restored, err := Restore(f.Context(), standby.client, "without_ttl", f.store, RestoreOptions{ShouldRemoveTTL: true})
+		for _, options := range []RestoreOptions{
+			{}, {ShouldRemoveTTL: true}, {At: expired.instant}, {At: expired.instant, ShouldRemoveTTL: true, MayKeepExpiredCells: true},
+		} {
+			_, err := Restore(f.Context(), standby.client, "refused", f.store, options)
+			assert.ErrorIs(f, err, pointintime.ErrNotCovered, "%+v", options)
+			_, err = standby.client.Table("refused").Describe(f.Context())
+			require.ErrorIs(f, err, client.ErrTableNotFound)
+		}
+		restored, err := Restore(f.Context(), standby.client, "without_ttl", f.store, RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})
 		require.NoError(f, err)
 		assert.True(f, restored.MayHaveExpiredCells)
 
-		standby.restoreRows(sourceName, RestoreOptions{})
+		standby.restoreRows(sourceName, RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})
 		require.NoError(f, standby.client.Table(sourceName).Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "short", TTL: time.Hour}}}))
 		_, err = Restore(f.Context(), standby.client, sourceName, f.store, RestoreOptions{MayReplaceRows: true})
 		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
@@ -75,12 +81,21 @@ func TestClusterWithAnEarlierTimeRefusesAStateWithAnExpiredCell(t *testing.T) {
 	})
 }
 
-func TestLatestStateWithoutTTLInAClusterWithAnEarlierTimeHasNoExpiredCell(t *testing.T) {
+func TestLatestStateAfterABackwardStepHasNoCellThatExpiredBeforeIt(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runWithRetention(t, time.Hour, func(f fixture) {
-		expired, standby := f.followUntilAfterExpiry()
-		rows := standby.restoreRows("latest", RestoreOptions{ShouldRemoveTTL: true})
-		openbug.RequireCorrect(f.T, assert.ObjectsAreEqual(expired.rows, rows), "the restored table has a cell that had expired in the source")
+		f.setFamily(client.Family{Name: "short", TTL: 5 * time.Minute})
+		f.coverPastInstants()
+		_, err := f.table.Mutate(f.Context(), client.NewMutation(formatKey(1)).SetAt("short", "q", time.Now().UnixMicro(), nil))
+		require.NoError(f, err)
+		f.stepClusterTime(10 * time.Minute)
+		f.coverPastInstants()
+		f.stepClusterTime(0)
+		f.coverPastInstants()
+		expected := f.scanRows(sourceName)
+		require.Len(f, expected[1].Cells, 1)
+		rows := f.restoreRows("latest", RestoreOptions{})
+		openbug.RequireCorrect(f.T, assert.ObjectsAreEqual(expected, rows), "the restored table has a cell that had expired in the source")
 	})
 }
 

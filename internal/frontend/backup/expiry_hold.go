@@ -3,8 +3,12 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"math"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // inferExpiryHolds adds the cluster's own holds of expiry to a backup and to segments that record
@@ -24,11 +28,41 @@ func (j *restoreJob) inferExpiryHolds(ctx context.Context) error {
 	}
 	if hold, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, backupTime); isHeld {
 		for _, part := range j.manifest.Parts {
-			part.Manifest.HoldTime = cmp.Or(part.Manifest.HoldTime, hold.Start)
+			if mayPrecedeHold(part.Manifest, hold) {
+				j.ambiguousHold = &hold
+			} else {
+				part.Manifest.HoldTime = cmp.Or(part.Manifest.HoldTime, hold.Start)
+			}
 		}
 	}
 	if j.replay != nil && j.replay.definition == nil && len(j.replay.expiryHolds) == 0 {
 		j.replay.expiryHolds = now.ExpiryHolds
 	}
 	return nil
+}
+
+// mayPrecedeHold reports whether a part that is dated into hold could be from an earlier hold whose clocks
+// were ahead. Its TTL clock then precedes the last checkpoint of cluster time before hold. So does that
+// of a part of hold whose region was empty or unavailable at that checkpoint.
+func mayPrecedeHold(part *pb.Manifest, hold client.TimeRange) bool {
+	expiryTime := min(part.TimestampMark, cmp.Or(part.ExpiryLimit, part.TimestampMark))
+	return part.HoldTime == 0 && len(part.Files) > 0 && expiryTime < hold.Start-pb.TimeCheckpointInterval.Microseconds()
+}
+
+// getBaseTime returns pointintime.ReplayTimes.BaseTime. A backup that may precede a hold is no base of that hold.
+func (j *restoreJob) getBaseTime() int64 {
+	if j.ambiguousHold != nil {
+		return j.ambiguousHold.Start - 1
+	}
+	return j.manifest.UnixMicroseconds
+}
+
+// checkAmbiguousExpiry follows the import. It refuses a backup with cells that exist only if it is from the current hold.
+func (j *restoreJob) checkAmbiguousExpiry() error {
+	cellCount := j.expiredCellCount.Load()
+	if j.ambiguousHold == nil || j.ambiguousHold.End != math.MaxInt64 || cellCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("backup %s does not record whether it is from the current hold of expiry, so %d of its cells may have expired before that hold; "+
+		"pass --no-ttl to keep them, or repeat this after `regiondb clock confirm`; no table was changed", formatID(j.manifest), cellCount)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func (f fixture) restartCoordinator(clockOffset time.Duration) {
@@ -69,7 +68,7 @@ func TestSegmentsOfAnEarlierReleaseWithoutABackupOfTheirHoldAreRefused(t *testin
 		require.Len(f, expected, rowCount)
 		_, err := Restore(f.Context(), f.client, "refused", f.store, RestoreOptions{})
 		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
-		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true})
+		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})
 		require.NoError(f, err)
 		assert.True(f, restored.MayHaveExpiredCells)
 		assert.Equal(f, expected, f.scanRows("latest"))
@@ -93,22 +92,55 @@ func TestBackupThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
 	})
 }
 
-func TestBackupOfAnEarlierReleaseThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+// expireRowsBetweenHolds takes a backup in a hold whose clocks are ahead, and ends in a later hold that contains its date.
+func (f fixture) expireRowsBetweenHolds() {
+	f.setSourceTTL(3 * time.Minute)
+	time.Sleep(10 * time.Second)
+	f.restartCoordinator(2 * time.Hour)
+	require.Len(f, f.scanRows(sourceName), rowCount)
+	f.createBackup()
+	f.removeRecordedHolds()
+	f.stepClusterTime(0)
+	time.Sleep(20 * time.Second)
+	f.stepClusterTime(10 * time.Minute)
+	time.Sleep(20 * time.Second)
+	require.Empty(f, f.scanRows(sourceName))
+	f.restartCoordinator(3 * time.Hour)
+}
+
+func TestBackupOfAnEarlierReleaseThatIsDatedIntoALaterHoldIsRefused(t *testing.T) {
 	runWithRetention(t, 0, func(f fixture) {
-		f.setSourceTTL(3 * time.Minute)
-		time.Sleep(10 * time.Second)
-		f.restartCoordinator(2 * time.Hour)
-		require.Len(f, f.scanRows(sourceName), rowCount)
-		f.createBackup()
-		f.removeRecordedHolds()
-		f.stepClusterTime(0)
-		time.Sleep(20 * time.Second)
-		f.stepClusterTime(10 * time.Minute)
-		time.Sleep(20 * time.Second)
+		f.expireRowsBetweenHolds()
+		for _, tableName := range []string{"restored", sourceName} {
+			_, err := Restore(f.Context(), f.client, tableName, f.store, RestoreOptions{MayReplaceRows: true})
+			require.ErrorContains(f, err, "may have expired before that hold")
+		}
 		require.Empty(f, f.scanRows(sourceName))
-		f.restartCoordinator(3 * time.Hour)
-		rows := f.restoreRows("restored", RestoreOptions{})
-		openbug.RequireCorrect(f.T, len(rows) == 0, "the restored table has %d rows that had expired before the hold", len(rows))
+		require.Len(f, f.restoreRows("restored", RestoreOptions{ShouldRemoveTTL: true}), rowCount)
+	})
+}
+
+func TestReplayOnABackupThatIsDatedIntoALaterHoldIsRefused(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.expireRowsBetweenHolds()
+		f.coverPastInstants()
+		require.Len(f, f.listObjects(completeDirectory), 1)
+		for _, options := range []RestoreOptions{{}, {ShouldRemoveTTL: true}} {
+			_, err := Restore(f.Context(), f.client, "restored", f.store, options)
+			require.ErrorIs(f, err, pointintime.ErrNotCovered)
+		}
+		require.Len(f, f.restoreRows("restored", RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true}), rowCount)
+	})
+}
+
+func TestBackupOfAnEarlierReleaseWithAnOldTTLClockAndNoDueCellIsRestored(t *testing.T) {
+	runWithRetention(t, 0, func(f fixture) {
+		f.restartCoordinator(time.Hour)
+		require.NoError(f, f.client.CreateTable(f.Context(), client.TableSpec{Name: "new", Families: []client.Family{{Name: "m", TTL: time.Minute}}}))
+		f.putCell(f.client.Table("new"), 1, "m", "written in the hold")
+		_, err := Create(f.Context(), f.client, "new", f.store, Options{})
+		require.NoError(f, err)
+		f.removeRecordedHolds()
+		require.Equal(f, f.scanRows("new"), f.restoreRows("restored", RestoreOptions{}))
 	})
 }

@@ -131,7 +131,9 @@ func TestLatestStateWithoutTTLNeedsNoBackupOfItsHold(t *testing.T) {
 				require.NoError(f, f.store.DeleteObject(f.Context(), stored.Name))
 			}
 		}
-		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true})
+		_, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true})
+		require.ErrorContains(f, err, "--accept-expired-cells")
+		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})
 		require.NoError(f, err)
 		require.True(f, restored.MayHaveExpiredCells)
 		require.Len(f, f.scanRows("latest"), rowCount)

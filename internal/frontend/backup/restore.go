@@ -39,6 +39,9 @@ type RestoreOptions struct {
 	MayReplaceRows bool
 	// ShouldRemoveTTL restores every family without its TTL.
 	ShouldRemoveTTL bool
+	// MayKeepExpiredCells, with ShouldRemoveTTL and without At, restores a state that is otherwise
+	// refused because it could have cells that had expired in the source.
+	MayKeepExpiredCells bool
 	// ShouldGrant gives a created table the grants of the backup, except under a leader of a release up to 0.4.0.
 	ShouldGrant bool
 	// BeforeReplace, if set, is called just before rows of an existing table are replaced.
@@ -179,6 +182,8 @@ type restoreJob struct {
 	changeCount                int
 	isExpiredCountPartial      bool
 	mayHaveExpiredCells        bool
+	// ambiguousHold, unless nil, is a hold of expiry that contains the backup's date, but may have begun after the backup.
+	ambiguousHold *client.TimeRange
 }
 
 // restoreTable imports the backup as a temporary snapshot, and restores that.
@@ -218,6 +223,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 			return fmt.Errorf("backup %s: %w; no table was changed", formatID(j.manifest), err)
 		}
 		if j.replay == nil {
+			if err := j.checkAmbiguousExpiry(); err != nil {
+				return err
+			}
 			return j.restoreSnapshot(ctx, table, exists, options, func() error {
 				restoreOptions.Snapshot = snapshot.Name
 				_, err := table.Restore(ctx, restoreOptions)
@@ -225,7 +233,7 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 			})
 		}
 		times := pointintime.ReplayTimes{
-			BaseTime: j.manifest.UnixMicroseconds, Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds,
+			BaseTime: j.getBaseTime(), Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds,
 			IsLocal: j.manifest.ClusterId == j.clusterID, IsLatest: j.replay.requestedKeys == nil,
 		}
 		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, times, j.replay.readChanges(ctx, j.options.Progress))
@@ -233,6 +241,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 			return fmt.Errorf("%w; no table was changed", err)
 		}
 		j.changeCount, restoreOptions.ShouldRemoveTTL = staging.ChangeCount, options.ShouldRemoveTTL
+		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && times.IsLatest { // No other restore has every stored write.
+			staging.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }
+		}
 		err = j.restoreSnapshot(ctx, table, exists, options, func() error { return j.restoreStaging(ctx, table, staging, restoreOptions) })
 		return errors.Join(err, staging.Discard(ctx))
 	})
@@ -244,9 +255,6 @@ func (j *restoreJob) restoreStaging(ctx context.Context, table *client.Table, st
 		if err := cmp.Or(err, checkClockLead(staging.TimestampMark, now.UnixMicroseconds)); err != nil {
 			return err
 		}
-	}
-	if options.ShouldRemoveTTL && j.replay.requestedKeys == nil { // No other restore has every stored write.
-		staging.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }
 	}
 	result, err := staging.RestoreTable(ctx, table, options)
 	j.expiredCellCount.Add(int64(result.ExpiredCellCount))

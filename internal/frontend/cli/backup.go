@@ -177,8 +177,12 @@ func newRestoreCommand() *cobra.Command {
 	timeText := command.Flags().String("at", "", "restore the table as it was at `TIME` (RFC 3339), which backup --follow has covered")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "verify the backup and write nothing")
 	command.Flags().BoolVar(&options.ShouldRemoveTTL, "no-ttl", false, "restore the families without their TTLs, so that no cell of the backup is expired")
+	command.Flags().BoolVar(&options.MayKeepExpiredCells, "accept-expired-cells", false, "with --no-ttl, restore a latest state that could have cells that had expired in the source")
 	command.Flags().BoolVar(&options.ShouldGrant, "grants", false, "also give clients the rights that they had on the original table")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
+		if options.MayKeepExpiredCells && (!options.ShouldRemoveTTL || *timeText != "") {
+			return errors.New("--accept-expired-cells needs --no-ttl, and excludes --at")
+		}
 		options.Keys, options.MayReplaceRows, err = keys.parseRestoredRange()
 		if err == nil && *timeText != "" {
 			if options.At, err = parseInstant("at", *timeText); err == nil && options.At.IsZero() {

@@ -60,7 +60,7 @@ func (s *Staging) checkUnknownExpiry(ctx context.Context, isTTLRaised bool) erro
 	}
 	return fmt.Errorf("%w: expiry was held at that time, and no earlier snapshot or backup records whether a cell of row %.64q had expired before the hold; "+
 		"choose a time before %s, from the first snapshot or backup after that time on, or after `regiondb clock confirm`; "+
-		"or restore this time with its own TTLs into a cluster that does not hold expiry, or a backup's latest state with --no-ttl", ErrNotCovered, key, consumer.FormatTime(hold.Start))
+		"or restore this time with its own TTLs into a cluster that does not hold expiry, or a backup's latest state with --no-ttl --accept-expired-cells", ErrNotCovered, key, consumer.FormatTime(hold.Start))
 }
 
 // findOverdueRow returns the key of a staged row with a cell whose TTL had ended at the instant, or nil.

@@ -161,3 +161,43 @@ func TestInstantBeforeTheFirstBaseOfAHoldIsRestored(t *testing.T) {
 		openbug.RequireCorrect(t, err == nil, "the restore was refused: %v", err)
 	})
 }
+
+// expireRowsBetweenHolds cuts the snapshot "held" in a hold whose clocks are ahead, and ends in a later hold that contains its time.
+func (f *fixture) expireRowsBetweenHolds() {
+	f.putExpiringRows()
+	f.omitsHoldTime.Store(true)
+	f.holdExpiry(func() {})
+	require.NoError(f.t, f.table.CreateSnapshot(f.t.Context(), "held"))
+	f.omitsHoldTime.Store(false)
+	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
+		f.GetClock(name).SetOffset(0)
+	}
+	time.Sleep(5 * time.Minute)
+	require.Empty(f.t, f.scanRows(tableName, client.Range{}))
+	f.holdExpiry(func() {})
+}
+
+func TestSnapshotOfAnEarlierReleaseThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		f.expireRowsBetweenHolds()
+		result, err := f.client.Table("new").Restore(t.Context(), client.RestoreOptions{Snapshot: "held"})
+		require.NoError(t, err)
+		assert.Empty(t, f.scanRows("new", client.Range{}), "a new table")
+		assert.Positive(t, result.ExpiredCellCount)
+
+		require.NoError(t, f.table.RestoreRange(t.Context(), "held", client.Range{}))
+		assert.Empty(t, f.scanRows(tableName, client.Range{}), "a key range")
+	})
+}
+
+func TestInstantAfterASnapshotThatIsDatedIntoALaterHoldHasNoExpiredCell(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		f.expireRowsBetweenHolds()
+		rows, err := f.restoreRows(getInstant().Add(holdClockOffset), client.RestoreOptions{ShouldRemoveTTL: true})
+		if err != nil {
+			require.ErrorIs(t, err, pointintime.ErrNotCovered)
+		}
+		openbug.RequireCorrect(t, len(rows) == 0, "the restored table has %d rows that had expired before the hold", len(rows))
+	})
+}

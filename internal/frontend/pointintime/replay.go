@@ -142,8 +142,8 @@ func (s *Staging) hasTTL() bool {
 // checkLateClock refuses a restore that would retain cells which had expired by a time of the source that cluster time has not reached.
 func (s *Staging) checkLateClock(ctx context.Context, isTTLRaised bool) error {
 	sourceTime := s.unreachedRaiseTime
-	// After a backward step, the source itself retains the cells that are overdue at its watermark.
-	if sourceTime == 0 && s.isInstantAhead && (isTTLRaised || !s.times.IsLatest) {
+	// The source's own time is behind its watermark only after a backward step. It then expires cells by that time too.
+	if sourceTime == 0 && s.isInstantAhead && (isTTLRaised || !s.times.IsLatest || !s.times.IsLocal) {
 		if key, err := s.findOverdueRow(ctx); key == nil {
 			return err
 		}
@@ -156,7 +156,7 @@ func (s *Staging) checkLateClock(ctx context.Context, isTTLRaised bool) error {
 		return nil
 	}
 	return fmt.Errorf("%w: cluster time has not reached %s, so the table could have cells that had expired by then; "+
-		"correct the clocks, repeat this after that time, or restore a backup's latest state with --no-ttl", ErrNotCovered, consumer.FormatTime(sourceTime))
+		"correct the clocks, repeat this after that time, or restore a backup's latest state with --no-ttl --accept-expired-cells", ErrNotCovered, consumer.FormatTime(sourceTime))
 }
 
 func (s *Staging) advanceClocks(ctx context.Context, timestamp, expiryTime int64) error {
