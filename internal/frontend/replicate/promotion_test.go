@@ -139,6 +139,25 @@ func TestPromotionReportsNoTimeAfterAMissingWrite(t *testing.T) {
 	}
 }
 
+// Change times do not step back, so the feed after CompleteUntil has a write whose cluster time is earlier.
+func TestChangesAfterThePromotionTimeIncludeAWriteAfterAnUnseenBackwardStep(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		const offset = -time.Minute
+		time.Sleep(-2 * offset)
+		require.NoError(f, f.runOnce())
+		f.source.stepClusterTime(offset)
+		f.putRow(f.source.table, "7", "missing")
+		promotion, err := Promote(f.Context(), f.destination.client, tableName)
+		require.NoError(f, err)
+		changeCount := 0
+		for batch, err := range f.source.table.ReadChanges(f.Context(), client.NewChangeCursor(client.Range{}, promotion.CompleteUntil.UnixMicro()), client.ChangeOptions{}) {
+			require.NoError(f, err)
+			changeCount += len(batch.Changes)
+		}
+		require.Equal(f, 1, changeCount)
+	})
+}
+
 func TestPromotionAfterAnUnseenBackwardStepReportsNoTimeAfterAMissingWrite(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runSites(t, func(f *fixture) {
