@@ -16,4 +16,4 @@ Status: fixed.
 
 **Cost.** A scan of the database at each start and every 30 s, two small syncs a second while metadata changes, and a hash for each key in memory. A member that has rejoined serves no history from before, so its mirror lists the keys again. A single coordinator with a damaged database waits for the operator.
 
-**Limits.** The values that release 0.4.0 wrote or sends have no checksum to compare with. Neither have those of a voter that crashes between a snapshot or a compaction beyond its checkpoint and the next checkpoint.
+**Limits.** The values that release 0.4.0 wrote or sends have no checksum to compare with. See also [L124](bug-L124-coordinator-values-without-checksum.md) and [L125](bug-L125-leader-trusts-received-database.md).

@@ -1,6 +1,11 @@
-# L124: damage in a coordinator's database may go unnoticed after a crash
+# L124: damage in a coordinator's database went unnoticed after a crash
 
-Status: not reproduced. It follows from the journal, and was not run.
+Status: fixed.
 
-- **Found by:** a model review of the journal.
-- **Suspicion:** [L11](bug-L11-damaged-coordinator-database.md): a voter that crashes between a snapshot, or a compaction beyond its checkpoint, and the next checkpoint has no checksum for its values. Damage in that interval could spread to the other coordinators.
+- **Found by:** a model review of the journal. A test with real etcd members confirmed it, by putting back the checkpoint that such a crash leaves. It was not run on separate processes.
+- **Symptom:** A voter stopped between a received snapshot, or a compaction beyond its checkpoint, and the next checkpoint. One bit of a value flipped on its disk. After a full restart it seeded the group, which returned the damaged value.
+- **Cause:** The database no longer had the entries of the [checkpoint](bug-L11-damaged-coordinator-database.md), so `verifyLog` checked only its structure.
+- **Fix:** Such a database counts as damaged. The member offers no log, and rejoins from the others.
+- **Tests:** `TestDatabaseBeyondItsCheckpointSeedsNoGroup`, `TestSoleCoordinatorBeyondItsCheckpointWaitsForTheOperator`, and `TestCheckpointBeforeALocalSnapshotStaysValid` for the snapshots that all members take at once.
+- **Rejected:** The log cannot restore the checksum: it lacks the entries before a received snapshot, and the values that a compaction has removed.
+- **Cost:** An intact database counts as damaged too. That takes a stop within about a second of catching up from far behind, a minute without a checkpoint, or a purge of the log's files since the checkpoint. With one more empty or absent coordinator, or with a single one, the start can wait for the operator. Deleting both checkpoint files accepts the values.

@@ -24,6 +24,16 @@ var metastoreMutants = []mutant{
 		"cluster/metastore/etcd", "DamagedExclusionAfterTheCheckpoint",
 	},
 	{
+		"metastore: a snapshot after the checkpoint is not trusted",
+		"cluster/metastore/etcd/verified_log.go", `verifiedLog{}, newStaleCheckpointError(log.directory, "a received snapshot")`, "d.verifyStructure(log)",
+		"cluster/metastore/etcd", "DatabaseBeyondItsCheckpoint",
+	},
+	{
+		"metastore: a compaction after the checkpoint is not trusted",
+		"cluster/metastore/etcd/verified_log.go", `verifiedLog{}, newStaleCheckpointError(log.directory, "a compaction")`, "d.verifyStructure(log)",
+		"cluster/metastore/etcd", "DatabaseBeyondItsCheckpoint",
+	},
+	{
 		"metastore: a diverged member answers no call",
 		"cluster/metastore/etcd/kv.go", "err = i.applyVerifier.verifyRevision()", "err = nil",
 		"cluster/metastore/etcd", "DivergedMemberAcknowledgesNothing",

@@ -7,10 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -206,6 +209,88 @@ func TestRevisionsAfterTheCheckpointComeFromTheLog(t *testing.T) {
 	c.stopNodes(0)
 	require.NoError(t, c.nodes[0].disk.writeCheckpoint(c.findMemberDirectory(0), checkpoint))
 	c.damageText(0, markedValue, c.flipBit)
+	c.startNodes(0)
+	c.requireMarkedValue(0)
+}
+
+// A crash before the next checkpoint leaves an earlier one, whose entries the database no longer has.
+func TestDatabaseBeyondItsCheckpointSeedsNoGroup(t *testing.T) {
+	for name, advance := range map[string]func(*testCluster){
+		"compaction": (*testCluster).compactReplacedEntry,
+		"snapshot": func(c *testCluster) {
+			c.stopNodes(0)
+			c.waitUntilReady(1, 2)
+			c.writeKeys(1, 3)
+			c.startNodes(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startMarkedCluster(t, 3)
+			checkpoint := c.readStoredCheckpoint(0)
+			advance(c)
+			c.storeCheckpoints(0, 1, 2)
+			c.stopNodes(1, 2, 0) // slot 0 has the best log
+			require.NoError(t, c.nodes[0].disk.writeCheckpoint(c.findMemberDirectory(0), checkpoint))
+			c.damageText(0, markedValue, c.flipBit)
+			c.startNodes(0, 1, 2)
+			c.requireMarkedValue(0, 1, 2)
+		})
+	}
+}
+
+func (c *testCluster) readStoredCheckpoint(slot int) *pb.MetastoreCheckpoint {
+	serving := c.nodes[slot].serving.Load()
+	serving.checkpointMutex.Lock()
+	defer serving.checkpointMutex.Unlock()
+	checkpoint, err := readCheckpoint(serving.directory)
+	require.NoError(c, err)
+	return checkpoint
+}
+
+// compactReplacedEntry removes an entry of writeMarkedKey from the database of slot 0.
+func (c *testCluster) compactReplacedEntry() {
+	revision := c.commitTxn(0, &metastore.Txn{Puts: []*metastore.Entry{{Key: "padding"}}})
+	c.storeCheckpoints(c.listSlots()...)
+	_, err := c.nodes[0].serving.Load().server.Compact(c.getContext(), &etcdserverpb.CompactionRequest{Revision: revision, Physical: true})
+	require.NoError(c, err)
+}
+
+func TestSoleCoordinatorBeyondItsCheckpointWaitsForTheOperator(t *testing.T) {
+	c := startMarkedCluster(t, 1)
+	checkpoint := c.readStoredCheckpoint(0)
+	c.compactReplacedEntry()
+	c.stopNodes(0)
+	require.NoError(t, c.nodes[0].disk.writeCheckpoint(c.findMemberDirectory(0), checkpoint))
+	c.startNodes(0)
+	c.waitUntilAwaiting(0, "cannot be verified")
+	c.stopNodes(0)
+	for _, name := range checkpointNames {
+		require.NoError(t, os.Remove(filepath.Join(c.findMemberDirectory(0), name)))
+	}
+	c.startNodes(0)
+	c.requireMarkedValue(0)
+}
+
+// All members take their own snapshots at about the same index, so these must not invalidate a checkpoint.
+func TestCheckpointBeforeALocalSnapshotStaysValid(t *testing.T) {
+	c := startMarkedCluster(t, 1)
+	checkpoint, serving := c.readStoredCheckpoint(0), c.nodes[0].serving.Load()
+	const writerCount = 100
+	var writers sync.WaitGroup
+	for range writerCount {
+		writers.Go(func() {
+			for range etcdserver.DefaultSnapshotCount / writerCount {
+				assert.NoError(t, serving.commitBarrier(t.Context()))
+			}
+		})
+	}
+	writers.Wait()
+	c.writeKeys(0, 3)
+	c.stopNodes(0)
+	log, err := serving.disk.readLog(serving.directory)
+	require.NoError(t, err)
+	require.Greater(t, log.snapshotIndex, checkpoint.AppliedIndex)
+	require.NoError(t, serving.disk.writeCheckpoint(serving.directory, checkpoint))
 	c.startNodes(0)
 	c.requireMarkedValue(0)
 }

@@ -67,7 +67,7 @@ func (d disk) verifyLog(log raftLog) (verifiedLog, error) {
 	if checkpoint.AppliedIndex < log.snapshotIndex {
 		extended, err := d.readLogFrom(log.directory, checkpoint.AppliedIndex)
 		if err != nil || extended.lastIndex != log.lastIndex || extended.getTerm(log.snapshotIndex) != log.snapshotTerm {
-			return d.verifyStructure(log) // The process ended just after it had received a snapshot.
+			return verifiedLog{}, newStaleCheckpointError(log.directory, "a received snapshot")
 		}
 		log.snapshotIndex, log.snapshotTerm, log.entries = extended.snapshotIndex, extended.snapshotTerm, extended.entries
 	}
@@ -84,14 +84,20 @@ func (d disk) verifyLog(log raftLog) (verifiedLog, error) {
 			return request.Compaction.GetRevision() > checkpoint.Revision
 		}
 		if scan.compactedRevision > checkpoint.Revision && slices.ContainsFunc(decodeRequests(log.entries), isCompaction) {
-			return d.verifyStructure(log)
+			return verifiedLog{}, newStaleCheckpointError(log.directory, "a compaction")
 		}
 		return verifiedLog{}, fmt.Errorf("%s: %w", log.directory, err)
 	}
 	return verifiedLog{log, path, checkpoint, scan.identity}, nil
 }
 
-// verifyStructure is verifyLog for a database without a usable checkpoint, whose values it has to trust.
+// newStaleCheckpointError describes a member that stopped between cause and its next checkpoint.
+// Its values may be intact, but nothing proves that, and a seed's values replace all other copies.
+func newStaleCheckpointError(directory, cause string) error {
+	return fmt.Errorf("%w, or cannot be verified: the checkpoint of %s precedes %s", errDamagedDatabase, directory, cause)
+}
+
+// verifyStructure is verifyLog for a database without a checkpoint, whose values it has to trust.
 func (d disk) verifyStructure(log raftLog) (verifiedLog, error) {
 	// A received snapshot has a file of its own until etcd has applied it.
 	path, err := snap.New(d.zapLogger, datadir.ToSnapDir(log.directory)).DBFilePath(log.snapshotIndex)
