@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +68,31 @@ func TestEmptiedRegionWithATTLMergesDuringAHoldOfExpiry(t *testing.T) {
 		require.NoError(t, f.client.ConfirmTime(ctx))
 		require.Equal(t, 1, countRegions())
 		openbug.RequireCorrect(t, regionCountDuringHold == 1, "the table had %d regions during the hold", regionCountDuringHold)
+	})
+}
+
+// With an absent coordinator and clocks that disagree, cluster time starts 3 s after the regions have opened.
+func TestMergeWaitsForClusterTimeAfterARestart(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		require.NoError(t, f.table.SplitRegion(ctx, []byte("m")))
+		require.NoError(t, f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: family, MaxVersions: 1, TTL: time.Hour}}}))
+		serverNames := slices.Sorted(maps.Keys(f.Servers))
+		for _, name := range serverNames {
+			f.KillServer(name)
+		}
+		for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
+			f.KillCoordinator(name)
+		}
+		f.GetClock("coordinator-2").SetOffset(time.Minute)
+		f.StartCoordinator("coordinator-1")
+		f.StartCoordinator("coordinator-2")
+		for _, name := range serverNames {
+			f.SpawnServer(name)
+		}
+		require.NoError(t, f.table.MergeRegion(ctx, []byte("a")))
+		regions, err := f.table.ListRegions(ctx)
+		require.NoError(t, err)
+		require.Len(t, regions, 1)
 	})
 }

@@ -159,6 +159,10 @@ func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegion
 		if left.TableId != right.TableId || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey) {
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: they are not adjacent", left.RegionId, right.RegionId)
 		}
+		// Without cluster time no clock counts as in the future, and expiry counts as held.
+		if !s.clusterTime.HasTime() {
+			return rpc.Errorf(rpc.CodeUnavailable, "merge regions %d and %d: no coordinator has sent cluster time yet", left.RegionId, right.RegionId)
+		}
 		if regions[0].HasFutureClock() || regions[1].HasFutureClock() {
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: the clock of one is in the future; run `regiondb clock repair` first",
 				left.RegionId, right.RegionId)
