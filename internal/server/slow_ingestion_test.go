@@ -44,3 +44,30 @@ func TestSlowIngestionsDelayNoOtherIngestion(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// A new route makes the client cancel its first step and resend it on the same connection. Both attempts then arrive.
+func TestResentFirstStepOfAnUploadDelaysNoIngestion(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 8 << 20 }}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Ingest(t.Context(), newRun(newPut("a", "v"))))
+		config := f.GetClientConfig()
+		config.Network = f.Fabric.GetHost("operator")
+		operator, err := client.Open(config)
+		require.NoError(t, err)
+		defer operator.Close()
+		owner, startTime := f.findOwner("a"), time.Now()
+		f.Fabric.SetLinkDelay(memcluster.ClientHost, owner, 3*time.Second, 3*time.Second)
+		var ingestion sync.WaitGroup
+		ingestion.Go(func() { assert.NoError(t, f.table.Ingest(t.Context(), newRun(newPut("b", "v")))) })
+		assert.NoError(t, operator.Table(tableName).SplitRegion(t.Context(), []byte("m")))
+		// A failover of the other half makes the client's poll return the new routes.
+		assert.NoError(t, operator.Table(tableName).MoveRegion(t.Context(), []byte("m"), ""))
+		f.KillServer(f.findOwner("m"))
+		time.Sleep(2 * time.Second)
+		f.Fabric.SetLinkDelay(memcluster.ClientHost, owner, 0, 0)
+		ingestion.Wait()
+		elapsed := time.Since(startTime)
+		openbug.RequireCorrect(t, elapsed < 30*time.Second, "an ingestion of one row took %v", elapsed)
+	})
+}
