@@ -20,12 +20,20 @@ func preventAdminRepetition(ctx context.Context, request any, info *grpc.UnarySe
 	switch path.Base(info.FullMethod) {
 	case "CreateTable", "UpdateTable", "DeleteTable", "UndeleteTable", "ModifyColumnFamilies", "CreateBackup", "UpdateBackup", "DeleteBackup", "RestoreTable":
 		if _, isProxied := getCallerHost(ctx); isProxied {
-			confirmationContext, cancel := context.WithTimeout(ctx, headerConfirmationTimeout)
-			defer cancel()
-			if !pingconn.GetConn(ctx).ConfirmHeaders(confirmationContext) {
-				return nil, status.Errorf(codes.Unavailable, "the proxy has answered no ping within %v or the deadline, and may have repeated the call", headerConfirmationTimeout)
+			if err := preventRepetition(ctx); err != nil {
+				return nil, err
 			}
 		}
 	}
 	return handler(ctx, request)
+}
+
+// preventRepetition succeeds once the proxy has the reply's headers. After them, no gRPC library retries the call by itself.
+func preventRepetition(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, headerConfirmationTimeout)
+	defer cancel()
+	if !pingconn.GetConn(ctx).ConfirmHeaders(ctx) {
+		return status.Errorf(codes.Unavailable, "the proxy has answered no ping within %v or the deadline, and may have repeated the call", headerConfirmationTimeout)
+	}
+	return nil
 }

@@ -85,6 +85,8 @@ func (s *Server) applyWithClaim(ctx context.Context, table *client.Table, reques
 	claim, err := s.claimCall(ctx, table, call, []rowWrite{&bigtablepb.MutateRowRequest{RowKey: key}}, writes, false)
 	if claim != nil {
 		defer s.scheduleRelease(ctx, claim, call)
+	} else if err == nil { // For example, the server is of an earlier release.
+		err = preventRepetition(ctx)
 	}
 	switch {
 	case err != nil:

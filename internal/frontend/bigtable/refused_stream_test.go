@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
@@ -232,4 +235,54 @@ func TestProxiedAdminCallAppliesOnlyAfterItsHeadersHaveArrived(t *testing.T) {
 			})
 		})
 	}
+}
+
+// refuseClaims makes each claim fail with client.ErrInvalid, as at a server of 0.3.0 or 0.4.0. t must not be parallel.
+func refuseClaims(t *testing.T) {
+	newClaimMutation := extension.NewClaimMutation
+	t.Cleanup(func() { extension.NewClaimMutation = newClaimMutation })
+	extension.NewClaimMutation = func(key []byte, _ row.Claim) *client.Mutation { return newClaimMutation(key, row.Claim{}) }
+}
+
+func TestProxiedCallWithARefusedClaimAppliesOnlyAfterItsHeadersHaveArrived(t *testing.T) {
+	refuseClaims(t)
+	for methodName, write := range map[string]writeFunc{
+		"ReadModifyWriteRow": appendToRow,
+		"CheckAndMutateRow":  firstAttempts["CheckAndMutateRow"],
+		"DropRowRange": func(ctx context.Context, caller stubs) error {
+			return getError(caller.admin.DropRowRange(ctx, parseMessage[adminpb.DropRowRangeRequest](`name: %q row_key_prefix: "k"`, tableName)))
+		},
+	} {
+		t.Run(methodName, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				ctx, first, results := withProxyHeader(t.Context()), f.dialBalancedGateway("first"), make(chan error, 1)
+				require.NoError(t, first.mutateRow(t.Context(), "k2", putText))
+				initialValues := f.readValues(t, "")
+				f.Fabric.Block("first", "first-caller")
+				go func() { results <- write(ctx, first) }()
+				time.Sleep(headerConfirmationTimeout + time.Second)
+				require.Equal(t, initialValues, f.readValues(t, ""), "the proxy could still refuse the stream")
+				f.Fabric.Unblock("first", "first-caller")
+				requireStatus(t, codes.Unknown, "no ping", <-results)
+				require.Equal(t, initialValues, f.readValues(t, ""))
+				require.NoError(t, write(ctx, first))
+				require.NotEqual(t, initialValues, f.readValues(t, ""))
+			})
+		})
+	}
+}
+
+func TestRepeatedMutationWithARefusedClaimUndoesNoLaterWrite(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	refuseClaims(t)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, first, write := withProxyHeader(t.Context()), f.dialBalancedGateway("first"), firstAttempts["marked MutateRow"]
+		f.Fabric.Block("first", "first-caller")
+		go func() { _ = write(ctx, first) }()
+		time.Sleep(50 * time.Millisecond)
+		f.deleteWrittenRow("k1")
+		f.Fabric.CrashHost("first")
+		err := write(ctx, f.dialBalancedGateway("second"))
+		openbug.RequireCorrect(t, len(f.readValues(t, "")) == 0, "the repetition (err=%v) restored the deleted row", err)
+	})
 }

@@ -49,6 +49,11 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "AfterItsHeadersHaveArrived",
 	},
 	{
+		"gateway: a proxied conditional write without a claim waits until the proxy has the headers of its reply",
+		"frontend/bigtable/claim.go", "err = preventRepetition(ctx)", "",
+		"frontend/bigtable", "RefusedClaimAppliesOnly",
+	},
+	{
 		"gateway: a request id is in the file before it is sent",
 		"frontend/bigtable/pending/call.go", "write.record.storeID(id)", "",
 		"frontend/bigtable", "ResendAfterCrash",
