@@ -44,6 +44,25 @@ func TestBackupsContinueAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
 	})
 }
 
+func TestAnotherClusterRestoresTheLatestStateAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setSourceTTL(10 * time.Minute)
+		f.coverPastInstants()
+		f.restartCoordinator(2 * time.Hour)
+		f.coverPastInstants()
+		f.restartCoordinator(0)
+		f.coverPastInstants()
+		expected := f.scanRows(sourceName)
+		require.Len(f, expected, rowCount)
+		standby := startCluster(f.T, f.store)
+		require.Equal(f, expected, standby.restoreRows("accepted", RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true}))
+		_, err := Restore(f.Context(), standby.client, "latest", f.store, RestoreOptions{})
+		openbug.RequireCorrect(f.T, err == nil, "the restore was refused: %v", err)
+		require.Equal(f, expected, standby.scanRows("latest"))
+	})
+}
+
 // followUntilAfterExpiry returns a state in which a cell has expired, and a cluster whose time precedes that expiry.
 func (f fixture) followUntilAfterExpiry() (expired tableState, standby fixture) {
 	standby = startCluster(f.T, f.store)
@@ -81,17 +100,29 @@ func TestClusterWithAnEarlierTimeRefusesAStateWithAnExpiredCell(t *testing.T) {
 	})
 }
 
+// expireCellBeforeBackwardStep leaves a continuous backup with a cell that is overdue at its watermark, but not by cluster time.
+func (f fixture) expireCellBeforeBackwardStep() {
+	f.setFamily(client.Family{Name: "short", TTL: 5 * time.Minute})
+	f.coverPastInstants()
+	_, err := f.table.Mutate(f.Context(), client.NewMutation(formatKey(1)).SetAt("short", "q", time.Now().UnixMicro(), nil))
+	require.NoError(f, err)
+	f.stepClusterTime(10 * time.Minute)
+	f.coverPastInstants()
+	f.stepClusterTime(0)
+	f.coverPastInstants()
+}
+
+func TestLatestStateWithoutTTLAfterABackwardStepIsRefusedInItsOwnCluster(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.expireCellBeforeBackwardStep()
+		f.requireRestoreFailure("latest", RestoreOptions{ShouldRemoveTTL: true}, "cluster time has not reached")
+	})
+}
+
 func TestLatestStateAfterABackwardStepHasNoCellThatExpiredBeforeIt(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runWithRetention(t, time.Hour, func(f fixture) {
-		f.setFamily(client.Family{Name: "short", TTL: 5 * time.Minute})
-		f.coverPastInstants()
-		_, err := f.table.Mutate(f.Context(), client.NewMutation(formatKey(1)).SetAt("short", "q", time.Now().UnixMicro(), nil))
-		require.NoError(f, err)
-		f.stepClusterTime(10 * time.Minute)
-		f.coverPastInstants()
-		f.stepClusterTime(0)
-		f.coverPastInstants()
+		f.expireCellBeforeBackwardStep()
 		expected := f.scanRows(sourceName)
 		require.Len(f, expected[1].Cells, 1)
 		rows := f.restoreRows("latest", RestoreOptions{})
