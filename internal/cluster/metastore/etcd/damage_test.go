@@ -10,7 +10,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -279,12 +278,13 @@ func TestCheckpointBeforeALocalSnapshotStaysValid(t *testing.T) {
 	var writers sync.WaitGroup
 	for range writerCount {
 		writers.Go(func() {
-			for range etcdserver.DefaultSnapshotCount / writerCount {
-				assert.NoError(t, serving.commitBarrier(t.Context()))
+			for serving.ctx.Err() == nil && serving.server.AppliedIndex() <= checkpoint.AppliedIndex+etcdserver.DefaultSnapshotCount {
+				_ = serving.commitBarrier(t.Context()) // It only advances the index, and can exceed callTimeout under this load.
 			}
 		})
 	}
 	writers.Wait()
+	c.waitUntil("the pending entries are applied", func() bool { return serving.commitBarrier(t.Context()) == nil })
 	c.writeKeys(0, 3)
 	c.stopNodes(0)
 	log, err := serving.disk.readLog(serving.directory)
