@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
@@ -111,6 +112,34 @@ func TestInstantInAHoldThatAnEarlierReleaseEndedHasItsCells(t *testing.T) {
 		actual, err := f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: true})
 		require.NoError(t, err)
 		openbug.RequireCorrect(t, len(actual) == len(expected), "the restore has %d rows, expected %d", len(actual), len(expected))
+	})
+}
+
+func TestRaiseByAnEarlierReleaseInAnEndedHoldExpiresNoCell(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		f.putExpiringRows()
+		f.holdExpiry(func() {})
+		require.NoError(t, f.table.CreateSnapshot(t.Context(), "held"))
+		instant, expected := getInstant().Add(holdClockOffset).UnixMicro(), f.scanRows(tableName, client.Range{})
+		// A server of release 0.4.0 records no TTL clock with a change of families.
+		raise := client.Change{Kind: client.ChangeFamilies, Time: instant, Families: []client.Family{{Name: family, TTL: 6 * time.Minute}}}
+		countReplayedRows := func(targetName string, changes ...client.Change) int {
+			now, err := consumer.GetClusterTime(t.Context(), f.client, "")
+			require.NoError(t, err)
+			times := pointintime.ReplayTimes{BaseTime: instant, Instant: instant, ExpiryHolds: now.ExpiryHolds, IsLocal: true}
+			staging, err := pointintime.Replay(t.Context(), f.client, "held", client.Range{}, times,
+				func(yield func([]client.Change, error) bool) { yield(changes, nil) })
+			require.NoError(t, err)
+			defer func() { require.NoError(t, staging.Discard(t.Context())) }()
+			_, err = staging.RestoreTable(t.Context(), f.client.Table(targetName), client.RestoreOptions{ShouldRemoveTTL: true})
+			require.NoError(t, err)
+			return len(f.scanRows(targetName, client.Range{}))
+		}
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		require.Equal(t, len(expected), countReplayedRows("unaltered"))
+		rowCount := countReplayedRows("raised", raise)
+		openbug.RequireCorrect(t, rowCount == len(expected), "the restore has %d rows, expected %d", rowCount, len(expected))
 	})
 }
 
