@@ -24,6 +24,8 @@ The other two cases:
 - *The excluded coordinator returns as a voter crashes.* No write is missing yet. But that voter may be a witness behind a cut, and later seed a second group with an old disk: `TestExcludedSlotCannotReplaceASilentWitness`.
 - *All servers lose power, and one is absent.* Two of a log's three disks may be old or empty: `TestOldAndEmptyDisksDecideNothing`.
 
+The fix of [L124](bug-L124-coordinator-values-without-checksum.md) adds a wait with another cause: an intact database that cannot be verified, beside an empty disk.
+
 **Attempts.**
 
 - *A durable record of a clean stop,* written by each witness of a permanent exclusion, and deleted at its next promise or admission. In the model it ends the wait of the clean restart. Within seven further steps it loses no write without declarations (93,309 states), and one in six steps with them. Today's rules lose none with declarations (194,887 states). `TestStopRecordsLoseAWriteOnlyWithDeclarations` runs all three searches. The rule would need a weaker promise: that a coordinator which was declared gone returns only on an empty disk.
