@@ -27,6 +27,9 @@ func (s *Staging) loadLocalHold(ctx context.Context) error {
 // estimateExpiryTime returns the source's TTL clock at a changeTime for which nothing records it. The
 // changes and segments of releases up to 0.4.0 show no hold, and neither do segments that were written without a leader.
 func (s *Staging) estimateExpiryTime(changeTime int64) int64 {
+	if hold, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, changeTime); isHeld && hold.Contains(s.times.BaseTime) {
+		return 0 // Each region keeps the TTL clock of its base.
+	}
 	return min(changeTime, cmp.Or(s.localHoldTime, changeTime))
 }
 

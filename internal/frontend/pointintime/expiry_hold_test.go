@@ -115,30 +115,52 @@ func TestInstantInAHoldThatAnEarlierReleaseEndedHasItsCells(t *testing.T) {
 	})
 }
 
+// restoreUnrecordedRaise replays a raised TTL at instant onto the snapshot "base" of baseTime, and restores
+// the result without a TTL. A server of release 0.4.0 records no TTL clock with a change of families.
+func restoreUnrecordedRaise(t *testing.T, f *fixture, baseTime, instant int64) (rowCount int, _ error) {
+	now, err := consumer.GetClusterTime(t.Context(), f.client, "")
+	require.NoError(t, err)
+	raise := client.Change{Kind: client.ChangeFamilies, Time: instant, Families: []client.Family{{Name: family, TTL: 6 * time.Minute}}}
+	times := pointintime.ReplayTimes{BaseTime: baseTime, Instant: instant, ExpiryHolds: now.ExpiryHolds, IsLocal: true}
+	staging, err := pointintime.Replay(t.Context(), f.client, "base", client.Range{}, times,
+		func(yield func([]client.Change, error) bool) { yield([]client.Change{raise}, nil) })
+	if err != nil {
+		return 0, err
+	}
+	defer func() { require.NoError(t, staging.Discard(t.Context())) }()
+	if _, err = staging.RestoreTable(t.Context(), f.client.Table("raised"), client.RestoreOptions{ShouldRemoveTTL: true}); err != nil {
+		return 0, err
+	}
+	return len(f.scanRows("raised", client.Range{})), nil
+}
+
 func TestRaiseByAnEarlierReleaseInAnEndedHoldExpiresNoCell(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 		f.putExpiringRows()
 		f.holdExpiry(func() {})
-		require.NoError(t, f.table.CreateSnapshot(t.Context(), "held"))
+		require.NoError(t, f.table.CreateSnapshot(t.Context(), "base"))
 		instant, expected := getInstant().Add(holdClockOffset).UnixMicro(), f.scanRows(tableName, client.Range{})
-		// A server of release 0.4.0 records no TTL clock with a change of families.
-		raise := client.Change{Kind: client.ChangeFamilies, Time: instant, Families: []client.Family{{Name: family, TTL: 6 * time.Minute}}}
-		countReplayedRows := func(targetName string, changes ...client.Change) int {
-			now, err := consumer.GetClusterTime(t.Context(), f.client, "")
-			require.NoError(t, err)
-			times := pointintime.ReplayTimes{BaseTime: instant, Instant: instant, ExpiryHolds: now.ExpiryHolds, IsLocal: true}
-			staging, err := pointintime.Replay(t.Context(), f.client, "held", client.Range{}, times,
-				func(yield func([]client.Change, error) bool) { yield(changes, nil) })
-			require.NoError(t, err)
-			defer func() { require.NoError(t, staging.Discard(t.Context())) }()
-			_, err = staging.RestoreTable(t.Context(), f.client.Table(targetName), client.RestoreOptions{ShouldRemoveTTL: true})
-			require.NoError(t, err)
-			return len(f.scanRows(targetName, client.Range{}))
-		}
 		require.NoError(t, f.client.ConfirmTime(t.Context()))
-		require.Equal(t, len(expected), countReplayedRows("unaltered"))
-		rowCount := countReplayedRows("raised", raise)
+		rowCount, err := restoreUnrecordedRaise(t, f, instant, instant)
+		require.NoError(t, err)
+		require.Equal(t, len(expected), rowCount)
+	})
+}
+
+func TestRaiseByAnEarlierReleaseInAHoldAfterTheBaseIsExactOrRefused(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		f.putExpiringRows()
+		require.NoError(t, f.table.CreateSnapshot(t.Context(), "base"))
+		baseTime := getInstant().UnixMicro()
+		f.holdExpiry(func() {})
+		instant, expected := getInstant().Add(holdClockOffset).UnixMicro(), f.scanRows(tableName, client.Range{})
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		rowCount, err := restoreUnrecordedRaise(t, f, baseTime, instant)
+		if err != nil {
+			require.ErrorIs(t, err, pointintime.ErrNotCovered)
+			return
+		}
 		openbug.RequireCorrect(t, rowCount == len(expected), "the restore has %d rows, expected %d", rowCount, len(expected))
 	})
 }
