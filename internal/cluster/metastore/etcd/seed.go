@@ -3,6 +3,7 @@ package etcd
 import (
 	"errors"
 	"math/rand/v2"
+	"syscall"
 
 	"github.com/coreos/go-semver/semver"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -192,6 +193,9 @@ func (d disk) writeLog(directory string, admission *pb.Admission, fill func(*wal
 	if err != nil {
 		return err
 	}
+	// A child process would share the file's lock until its exec, and etcd exits if the log is locked.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	log, err := wal.Create(d.zapLogger, datadir.ToWALDir(directory), metadata)
 	if err != nil {
 		return err
