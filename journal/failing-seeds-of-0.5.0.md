@@ -23,3 +23,4 @@ Three of the seeds 57001 to 58000 fail. No checker was changed for them.
 | 55001 to 56000 | 0ac4587e | None |
 | 56001 to 57000 | f547a47c | 56608, which is [H104](bug-H104-full-rack-refuses-writes.md) |
 | 58001 to 59000 | 5e130900 | 58249, with the refusal of 57042; its clocks were not traced |
+| 59001 to 60000 | 496d5bcc | 59865, which is the suspected [H148](bug-H148-leader-refuses-connections.md) |
