@@ -3,7 +3,7 @@
 package release
 
 // Name is the release of this binary.
-const Name = "0.5.0"
+const Name = "0.6.0"
 
 // ClusterVersion is a cluster version.
 type ClusterVersion uint32
@@ -11,5 +11,5 @@ type ClusterVersion uint32
 // The oldest and the newest cluster version that this binary supports.
 const (
 	MinClusterVersion ClusterVersion = 1
-	MaxClusterVersion ClusterVersion = 3
+	MaxClusterVersion ClusterVersion = 4
 )

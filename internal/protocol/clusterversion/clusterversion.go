@@ -26,6 +26,8 @@ const (
 	V2 Version = 2
 	// V3 is the version of release 0.5.0.
 	V3 Version = 3
+	// V4 is the version of release 0.6.0.
+	V4 Version = 4
 
 	// Latest is the newest version that this binary supports, and that of a new cluster.
 	Latest = release.MaxClusterVersion
