@@ -32,10 +32,10 @@ func TestFinalizationNeedsEveryNodeAndKeepsEarlierReleasesOut(t *testing.T) {
 			require.NoError(t, err)
 			require.EqualValues(t, clusterversion.V1, status.ClusterVersion)
 		}
-		requireRefusal("server-2 has release 0.3.0, which does not support cluster version 3")
+		requireRefusal("server-2 has release 0.3.0, which does not support cluster version 4")
 		require.NoError(t, cluster.StopServer("server-2"))
 		time.Sleep(time.Second)
-		requireRefusal("server-2 has release 0.3.0, which does not support cluster version 3, and is down")
+		requireRefusal("server-2 has release 0.3.0, which does not support cluster version 4, and is down")
 
 		earlierServer = ""
 		cluster.StartServer("server-2")
@@ -49,13 +49,13 @@ func TestFinalizationNeedsEveryNodeAndKeepsEarlierReleasesOut(t *testing.T) {
 		require.NoError(t, administrator.SetSettings(t.Context(), client.Settings{BalancerPaused: true}))
 		status, err := administrator.GetStatus(t.Context())
 		require.NoError(t, err)
-		require.EqualValues(t, clusterversion.V3, status.ClusterVersion)
+		require.EqualValues(t, clusterversion.V4, status.ClusterVersion)
 		require.Equal(t, clusterversion.Release, status.Servers[1].Version)
 		require.Equal(t, clusterversion.Release, status.Coordinators[2].Version)
 
 		earlierServer = "server-2"
 		cluster.SpawnServer("server-2")
-		require.ErrorContains(t, cluster.AwaitServer("server-2"), "server-2 has release 0.3.0, which does not support cluster version 3")
+		require.ErrorContains(t, cluster.AwaitServer("server-2"), "server-2 has release 0.3.0, which does not support cluster version 4")
 	})
 }
 

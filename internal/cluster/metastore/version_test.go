@@ -108,5 +108,5 @@ func TestRegistrationRefusesAFinalizationInProgress(t *testing.T) {
 func TestSettingsOfALaterClusterVersionAreRefusedByVersion(t *testing.T) {
 	entry := metastore.NewPut("cluster/settings", &pb.Settings{ClusterVersion: uint32(clusterversion.Latest) + 1})
 	entry.Revision = 1
-	require.ErrorContains(t, metastore.DecodeValue(entry, &pb.Settings{}), "does not support cluster version 4")
+	require.ErrorContains(t, metastore.DecodeValue(entry, &pb.Settings{}), "does not support cluster version 5")
 }

@@ -172,7 +172,7 @@ func TestCommandsUpgradeAClusterOfTheEarlierRelease(t *testing.T) {
 	for _, name := range cluster.ListRestartOrder() {
 		restartNode(current, name)
 	}
-	require.Equal(t, "the cluster version is 3\n", runExecutable(t, current, "upgrade", "finalize", seeds))
+	require.Equal(t, "the cluster version is 4\n", runExecutable(t, current, "upgrade", "finalize", seeds))
 
 	runExecutable(t, current, "cluster", "down", "--dir", directory)
 	output, err := exec.CommandContext(t.Context(), earlier, "cluster", "up", "--dir", directory).CombinedOutput()
