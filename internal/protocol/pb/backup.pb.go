@@ -31,9 +31,11 @@ type BackupManifest struct {
 	Table            *Table                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	UnixMicroseconds int64                  `protobuf:"varint,4,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	// In key order.
-	Parts         []*SnapshotPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parts []*SnapshotPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The version at which the snapshot was taken. Zero if a release up to 0.5.0 wrote the manifest.
+	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -99,6 +101,13 @@ func (x *BackupManifest) GetParts() []*SnapshotPart {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // BeginRestore creates a temporary snapshot in STATE_IMPORTING. If the request names a
@@ -223,10 +232,9 @@ type TemporarySnapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The live servers.
-	Servers []*Server       `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
-	Parts   []*SnapshotPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	// Absent means 1.
-	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Servers        []*Server       `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	Parts          []*SnapshotPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	ClusterVersion uint32          `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -393,8 +401,9 @@ type TransferRequest struct {
 	//
 	//	*TransferRequest_ExportFile
 	//	*TransferRequest_ImportParts
+	//	*TransferRequest_VerifyObject
 	Operation isTransferRequest_Operation `protobuf_oneof:"operation"`
-	// The copy to write or read, by the name of a file's copy 0. Needs cluster version 2.
+	// The copy to write or read, by the name of a file's copy 0.
 	CopyIds       map[string]uint64 `protobuf:"bytes,5,rep,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -469,6 +478,15 @@ func (x *TransferRequest) GetImportParts() *ImportParts {
 	return nil
 }
 
+func (x *TransferRequest) GetVerifyObject() *VerifyObject {
+	if x != nil {
+		if x, ok := x.Operation.(*TransferRequest_VerifyObject); ok {
+			return x.VerifyObject
+		}
+	}
+	return nil
+}
+
 func (x *TransferRequest) GetCopyIds() map[string]uint64 {
 	if x != nil {
 		return x.CopyIds
@@ -488,9 +506,16 @@ type TransferRequest_ImportParts struct {
 	ImportParts *ImportParts `protobuf:"bytes,4,opt,name=import_parts,json=importParts,proto3,oneof"`
 }
 
+type TransferRequest_VerifyObject struct {
+	// Needs a bucket, and cluster version 4.
+	VerifyObject *VerifyObject `protobuf:"bytes,6,opt,name=verify_object,json=verifyObject,proto3,oneof"`
+}
+
 func (*TransferRequest_ExportFile) isTransferRequest_Operation() {}
 
 func (*TransferRequest_ImportParts) isTransferRequest_Operation() {}
+
+func (*TransferRequest_VerifyObject) isTransferRequest_Operation() {}
 
 type ExportFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -544,6 +569,59 @@ func (x *ExportFile) GetObjectName() string {
 	return ""
 }
 
+// VerifyObject reads an object, and fails unless it matches its checksum.
+type VerifyObject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes     int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyObject) Reset() {
+	*x = VerifyObject{}
+	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyObject) ProtoMessage() {}
+
+func (x *VerifyObject) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyObject.ProtoReflect.Descriptor instead.
+func (*VerifyObject) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *VerifyObject) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VerifyObject) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // ImportParts copies each distinct file of parts in order, and then stores the parts in
 // their snapshot. They have the ids of this cluster, and the files of the source.
 type ImportParts struct {
@@ -558,7 +636,7 @@ type ImportParts struct {
 
 func (x *ImportParts) Reset() {
 	*x = ImportParts{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +648,7 @@ func (x *ImportParts) String() string {
 func (*ImportParts) ProtoMessage() {}
 
 func (x *ImportParts) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +661,7 @@ func (x *ImportParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportParts.ProtoReflect.Descriptor instead.
 func (*ImportParts) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportParts) GetParts() []*SnapshotPart {
@@ -624,7 +702,7 @@ type TransferReply struct {
 
 func (x *TransferReply) Reset() {
 	*x = TransferReply{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +714,7 @@ func (x *TransferReply) String() string {
 func (*TransferReply) ProtoMessage() {}
 
 func (x *TransferReply) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +727,7 @@ func (x *TransferReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReply.ProtoReflect.Descriptor instead.
 func (*TransferReply) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferReply) GetTransferId() uint64 {
@@ -691,14 +769,15 @@ var File_regiondb_v1_backup_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18regiondb/v1/backup.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xde\x01\n" +
+	"\x18regiondb/v1/backup.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\x87\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12(\n" +
 	"\x05table\x18\x03 \x01(\v2\x12.regiondb.v1.TableR\x05table\x12+\n" +
 	"\x11unix_microseconds\x18\x04 \x01(\x03R\x10unixMicroseconds\x12/\n" +
-	"\x05parts\x18\x05 \x03(\v2\x19.regiondb.v1.SnapshotPartR\x05parts\"|\n" +
+	"\x05parts\x18\x05 \x03(\v2\x19.regiondb.v1.SnapshotPartR\x05parts\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"|\n" +
 	"\fBeginRestore\x12#\n" +
 	"\rsnapshot_name\x18\x01 \x01(\tR\fsnapshotName\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.regiondb.v1.TableR\x05table\x12\x1d\n" +
@@ -720,13 +799,14 @@ const file_regiondb_v1_backup_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\"\n" +
 	"\raccess_key_id\x18\x05 \x01(\tR\vaccessKeyId\x12*\n" +
 	"\x11secret_access_key\x18\x06 \x01(\tR\x0fsecretAccessKey\x12#\n" +
-	"\rsession_token\x18\a \x01(\tR\fsessionToken\"\xf4\x02\n" +
+	"\rsession_token\x18\a \x01(\tR\fsessionToken\"\xb6\x03\n" +
 	"\x0fTransferRequest\x12+\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x13.regiondb.v1.BucketR\x06bucket\x12*\n" +
 	"\x11source_cluster_id\x18\x02 \x01(\x06R\x0fsourceClusterId\x12:\n" +
 	"\vexport_file\x18\x03 \x01(\v2\x17.regiondb.v1.ExportFileH\x00R\n" +
 	"exportFile\x12=\n" +
-	"\fimport_parts\x18\x04 \x01(\v2\x18.regiondb.v1.ImportPartsH\x00R\vimportParts\x12D\n" +
+	"\fimport_parts\x18\x04 \x01(\v2\x18.regiondb.v1.ImportPartsH\x00R\vimportParts\x12@\n" +
+	"\rverify_object\x18\x06 \x01(\v2\x19.regiondb.v1.VerifyObjectH\x00R\fverifyObject\x12D\n" +
 	"\bcopy_ids\x18\x05 \x03(\v2).regiondb.v1.TransferRequest.CopyIdsEntryR\acopyIds\x1a:\n" +
 	"\fCopyIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -736,7 +816,11 @@ const file_regiondb_v1_backup_proto_rawDesc = "" +
 	"ExportFile\x12\x17\n" +
 	"\apart_id\x18\x01 \x01(\x04R\x06partId\x12\x1f\n" +
 	"\vobject_name\x18\x02 \x01(\tR\n" +
-	"objectName\"t\n" +
+	"objectName\"A\n" +
+	"\fVerifyObject\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"t\n" +
 	"\vImportParts\x12/\n" +
 	"\x05parts\x18\x01 \x03(\v2\x19.regiondb.v1.SnapshotPartR\x05parts\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -762,7 +846,7 @@ func file_regiondb_v1_backup_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_backup_proto_rawDescData
 }
 
-var file_regiondb_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_regiondb_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_regiondb_v1_backup_proto_goTypes = []any{
 	(*BackupManifest)(nil),    // 0: regiondb.v1.BackupManifest
 	(*BeginRestore)(nil),      // 1: regiondb.v1.BeginRestore
@@ -771,31 +855,33 @@ var file_regiondb_v1_backup_proto_goTypes = []any{
 	(*Bucket)(nil),            // 4: regiondb.v1.Bucket
 	(*TransferRequest)(nil),   // 5: regiondb.v1.TransferRequest
 	(*ExportFile)(nil),        // 6: regiondb.v1.ExportFile
-	(*ImportParts)(nil),       // 7: regiondb.v1.ImportParts
-	(*TransferReply)(nil),     // 8: regiondb.v1.TransferReply
-	nil,                       // 9: regiondb.v1.TransferRequest.CopyIdsEntry
-	(*Table)(nil),             // 10: regiondb.v1.Table
-	(*SnapshotPart)(nil),      // 11: regiondb.v1.SnapshotPart
-	(*Snapshot)(nil),          // 12: regiondb.v1.Snapshot
-	(*Server)(nil),            // 13: regiondb.v1.Server
+	(*VerifyObject)(nil),      // 7: regiondb.v1.VerifyObject
+	(*ImportParts)(nil),       // 8: regiondb.v1.ImportParts
+	(*TransferReply)(nil),     // 9: regiondb.v1.TransferReply
+	nil,                       // 10: regiondb.v1.TransferRequest.CopyIdsEntry
+	(*Table)(nil),             // 11: regiondb.v1.Table
+	(*SnapshotPart)(nil),      // 12: regiondb.v1.SnapshotPart
+	(*Snapshot)(nil),          // 13: regiondb.v1.Snapshot
+	(*Server)(nil),            // 14: regiondb.v1.Server
 }
 var file_regiondb_v1_backup_proto_depIdxs = []int32{
-	10, // 0: regiondb.v1.BackupManifest.table:type_name -> regiondb.v1.Table
-	11, // 1: regiondb.v1.BackupManifest.parts:type_name -> regiondb.v1.SnapshotPart
-	10, // 2: regiondb.v1.BeginRestore.table:type_name -> regiondb.v1.Table
-	12, // 3: regiondb.v1.TemporarySnapshot.snapshot:type_name -> regiondb.v1.Snapshot
-	13, // 4: regiondb.v1.TemporarySnapshot.servers:type_name -> regiondb.v1.Server
-	11, // 5: regiondb.v1.TemporarySnapshot.parts:type_name -> regiondb.v1.SnapshotPart
+	11, // 0: regiondb.v1.BackupManifest.table:type_name -> regiondb.v1.Table
+	12, // 1: regiondb.v1.BackupManifest.parts:type_name -> regiondb.v1.SnapshotPart
+	11, // 2: regiondb.v1.BeginRestore.table:type_name -> regiondb.v1.Table
+	13, // 3: regiondb.v1.TemporarySnapshot.snapshot:type_name -> regiondb.v1.Snapshot
+	14, // 4: regiondb.v1.TemporarySnapshot.servers:type_name -> regiondb.v1.Server
+	12, // 5: regiondb.v1.TemporarySnapshot.parts:type_name -> regiondb.v1.SnapshotPart
 	4,  // 6: regiondb.v1.TransferRequest.bucket:type_name -> regiondb.v1.Bucket
 	6,  // 7: regiondb.v1.TransferRequest.export_file:type_name -> regiondb.v1.ExportFile
-	7,  // 8: regiondb.v1.TransferRequest.import_parts:type_name -> regiondb.v1.ImportParts
-	9,  // 9: regiondb.v1.TransferRequest.copy_ids:type_name -> regiondb.v1.TransferRequest.CopyIdsEntry
-	11, // 10: regiondb.v1.ImportParts.parts:type_name -> regiondb.v1.SnapshotPart
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 8: regiondb.v1.TransferRequest.import_parts:type_name -> regiondb.v1.ImportParts
+	7,  // 9: regiondb.v1.TransferRequest.verify_object:type_name -> regiondb.v1.VerifyObject
+	10, // 10: regiondb.v1.TransferRequest.copy_ids:type_name -> regiondb.v1.TransferRequest.CopyIdsEntry
+	12, // 11: regiondb.v1.ImportParts.parts:type_name -> regiondb.v1.SnapshotPart
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_backup_proto_init() }
@@ -809,6 +895,7 @@ func file_regiondb_v1_backup_proto_init() {
 	file_regiondb_v1_backup_proto_msgTypes[5].OneofWrappers = []any{
 		(*TransferRequest_ExportFile)(nil),
 		(*TransferRequest_ImportParts)(nil),
+		(*TransferRequest_VerifyObject)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -816,7 +903,7 @@ func file_regiondb_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_backup_proto_rawDesc), len(file_regiondb_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

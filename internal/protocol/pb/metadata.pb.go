@@ -387,7 +387,7 @@ func (x Server_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Server_State.Descriptor instead.
 func (Server_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Incarnation_State int32
@@ -438,7 +438,7 @@ func (x Incarnation_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incarnation_State.Descriptor instead.
 func (Incarnation_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Family is a column family and its retention limits.
@@ -620,8 +620,10 @@ type Table struct {
 	// The latest alterations of attributes under a change retention, oldest first. Only a restore
 	// to an instant reads them. Releases up to 0.4.0 ignore them, and add none.
 	AttributeChanges []*AttributeChange `protobuf:"bytes,20,rep,name=attribute_changes,json=attributeChanges,proto3" json:"attribute_changes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last change of grants under a change retention at cluster version 4 or later.
+	LastGrantChange *GrantChange `protobuf:"bytes,21,opt,name=last_grant_change,json=lastGrantChange,proto3" json:"last_grant_change,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -745,6 +747,68 @@ func (x *Table) GetAttributeChanges() []*AttributeChange {
 	return nil
 }
 
+func (x *Table) GetLastGrantChange() *GrantChange {
+	if x != nil {
+		return x.LastGrantChange
+	}
+	return nil
+}
+
+// GrantChange lets a restore decide whether the grants that it has read are those of its instant.
+type GrantChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Consecutive from 1.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Cluster time.
+	UnixMicroseconds int64 `protobuf:"varint,2,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GrantChange) Reset() {
+	*x = GrantChange{}
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantChange) ProtoMessage() {}
+
+func (x *GrantChange) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantChange.ProtoReflect.Descriptor instead.
+func (*GrantChange) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GrantChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *GrantChange) GetUnixMicroseconds() int64 {
+	if x != nil {
+		return x.UnixMicroseconds
+	}
+	return 0
+}
+
 // AttributeChange records one alteration of a table's attributes.
 type AttributeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +824,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +836,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +849,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AttributeChange) GetSequence() uint64 {
@@ -827,7 +891,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +903,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +916,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Follower) GetId() uint64 {
@@ -931,7 +995,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1007,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1020,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Server) GetId() uint64 {
@@ -1125,7 +1189,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1201,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1214,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -1189,7 +1253,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1265,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1278,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Incarnation) GetId() uint64 {
@@ -1275,7 +1339,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1351,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1364,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Route) GetRegionId() uint64 {
@@ -1388,7 +1452,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1464,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1477,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetCompactionPaused() bool {
@@ -1455,7 +1519,7 @@ type ClientUsage struct {
 
 func (x *ClientUsage) Reset() {
 	*x = ClientUsage{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1531,7 @@ func (x *ClientUsage) String() string {
 func (*ClientUsage) ProtoMessage() {}
 
 func (x *ClientUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1544,7 @@ func (x *ClientUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientUsage.ProtoReflect.Descriptor instead.
 func (*ClientUsage) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClientUsage) GetName() string {
@@ -1523,7 +1587,7 @@ type CatalogDelta struct {
 
 func (x *CatalogDelta) Reset() {
 	*x = CatalogDelta{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1599,7 @@ func (x *CatalogDelta) String() string {
 func (*CatalogDelta) ProtoMessage() {}
 
 func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1612,7 @@ func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDelta.ProtoReflect.Descriptor instead.
 func (*CatalogDelta) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogDelta) GetSinceVersion() int64 {
@@ -1633,7 +1697,7 @@ type CatalogDeltaPart struct {
 
 func (x *CatalogDeltaPart) Reset() {
 	*x = CatalogDeltaPart{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1709,7 @@ func (x *CatalogDeltaPart) String() string {
 func (*CatalogDeltaPart) ProtoMessage() {}
 
 func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1722,7 @@ func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDeltaPart.ProtoReflect.Descriptor instead.
 func (*CatalogDeltaPart) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatalogDeltaPart) GetTransferId() uint64 {
@@ -1698,7 +1762,7 @@ type StoredFile struct {
 
 func (x *StoredFile) Reset() {
 	*x = StoredFile{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1774,7 @@ func (x *StoredFile) String() string {
 func (*StoredFile) ProtoMessage() {}
 
 func (x *StoredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1787,7 @@ func (x *StoredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFile.ProtoReflect.Descriptor instead.
 func (*StoredFile) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredFile) GetIncarnation() uint64 {
@@ -1772,7 +1836,7 @@ type LogSource struct {
 
 func (x *LogSource) Reset() {
 	*x = LogSource{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1848,7 @@ func (x *LogSource) String() string {
 func (*LogSource) ProtoMessage() {}
 
 func (x *LogSource) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1861,7 @@ func (x *LogSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSource.ProtoReflect.Descriptor instead.
 func (*LogSource) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogSource) GetIncarnation() uint64 {
@@ -1831,7 +1895,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
 	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
-	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xaa\x06\n" +
+	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xf0\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1849,7 +1913,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\fholds_expiry\x18\f \x01(\bR\vholdsExpiry\x12\x1d\n" +
 	"\n" +
 	"former_ids\x18\r \x03(\x04R\tformerIds\x12I\n" +
-	"\x11attribute_changes\x18\x14 \x03(\v2\x1c.regiondb.v1.AttributeChangeR\x10attributeChanges\x1aM\n" +
+	"\x11attribute_changes\x18\x14 \x03(\v2\x1c.regiondb.v1.AttributeChangeR\x10attributeChanges\x12D\n" +
+	"\x11last_grant_change\x18\x15 \x01(\v2\x18.regiondb.v1.GrantChangeR\x0flastGrantChange\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +
@@ -1860,7 +1925,10 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DROPPING\x10\x02\x12\x13\n" +
-	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"\xf4\x01\n" +
+	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"V\n" +
+	"\vGrantChange\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
+	"\x11unix_microseconds\x18\x02 \x01(\x03R\x10unixMicroseconds\"\xf4\x01\n" +
 	"\x0fAttributeChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x11unix_microseconds\x18\x02 \x01(\x03R\x10unixMicroseconds\x12V\n" +
@@ -2016,7 +2084,7 @@ func file_regiondb_v1_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(Aggregator)(0),          // 0: regiondb.v1.Aggregator
 	(Right)(0),               // 1: regiondb.v1.Right
@@ -2029,52 +2097,54 @@ var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(*Family)(nil),           // 8: regiondb.v1.Family
 	(*Schema)(nil),           // 9: regiondb.v1.Schema
 	(*Table)(nil),            // 10: regiondb.v1.Table
-	(*AttributeChange)(nil),  // 11: regiondb.v1.AttributeChange
-	(*Follower)(nil),         // 12: regiondb.v1.Follower
-	(*Server)(nil),           // 13: regiondb.v1.Server
-	(*NodeVersion)(nil),      // 14: regiondb.v1.NodeVersion
-	(*Incarnation)(nil),      // 15: regiondb.v1.Incarnation
-	(*Route)(nil),            // 16: regiondb.v1.Route
-	(*Settings)(nil),         // 17: regiondb.v1.Settings
-	(*ClientUsage)(nil),      // 18: regiondb.v1.ClientUsage
-	(*CatalogDelta)(nil),     // 19: regiondb.v1.CatalogDelta
-	(*CatalogDeltaPart)(nil), // 20: regiondb.v1.CatalogDeltaPart
-	(*StoredFile)(nil),       // 21: regiondb.v1.StoredFile
-	(*LogSource)(nil),        // 22: regiondb.v1.LogSource
-	nil,                      // 23: regiondb.v1.Table.GrantsEntry
-	nil,                      // 24: regiondb.v1.Table.AttributesEntry
-	nil,                      // 25: regiondb.v1.AttributeChange.SetAttributesEntry
-	nil,                      // 26: regiondb.v1.Settings.ClientLimitsEntry
+	(*GrantChange)(nil),      // 11: regiondb.v1.GrantChange
+	(*AttributeChange)(nil),  // 12: regiondb.v1.AttributeChange
+	(*Follower)(nil),         // 13: regiondb.v1.Follower
+	(*Server)(nil),           // 14: regiondb.v1.Server
+	(*NodeVersion)(nil),      // 15: regiondb.v1.NodeVersion
+	(*Incarnation)(nil),      // 16: regiondb.v1.Incarnation
+	(*Route)(nil),            // 17: regiondb.v1.Route
+	(*Settings)(nil),         // 18: regiondb.v1.Settings
+	(*ClientUsage)(nil),      // 19: regiondb.v1.ClientUsage
+	(*CatalogDelta)(nil),     // 20: regiondb.v1.CatalogDelta
+	(*CatalogDeltaPart)(nil), // 21: regiondb.v1.CatalogDeltaPart
+	(*StoredFile)(nil),       // 22: regiondb.v1.StoredFile
+	(*LogSource)(nil),        // 23: regiondb.v1.LogSource
+	nil,                      // 24: regiondb.v1.Table.GrantsEntry
+	nil,                      // 25: regiondb.v1.Table.AttributesEntry
+	nil,                      // 26: regiondb.v1.AttributeChange.SetAttributesEntry
+	nil,                      // 27: regiondb.v1.Settings.ClientLimitsEntry
 }
 var file_regiondb_v1_metadata_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Family.aggregator:type_name -> regiondb.v1.Aggregator
 	8,  // 1: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
 	9,  // 2: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
 	5,  // 3: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
-	23, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
-	24, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
-	12, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
-	11, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
-	25, // 8: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
-	6,  // 9: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
-	14, // 10: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
-	3,  // 11: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
-	2,  // 12: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
-	7,  // 13: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
-	2,  // 14: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
-	4,  // 15: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
-	26, // 16: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
-	16, // 17: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
-	10, // 18: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
-	13, // 19: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
-	17, // 20: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
-	20, // 21: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
-	1,  // 22: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
+	25, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
+	13, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
+	12, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
+	11, // 8: regiondb.v1.Table.last_grant_change:type_name -> regiondb.v1.GrantChange
+	26, // 9: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
+	6,  // 10: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
+	15, // 11: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
+	3,  // 12: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
+	2,  // 13: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
+	7,  // 14: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
+	2,  // 15: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
+	4,  // 16: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
+	27, // 17: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
+	17, // 18: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
+	10, // 19: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
+	14, // 20: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
+	18, // 21: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
+	21, // 22: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
+	1,  // 23: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metadata_proto_init() }
@@ -2088,7 +2158,7 @@ func file_regiondb_v1_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metadata_proto_rawDesc), len(file_regiondb_v1_metadata_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
