@@ -58,7 +58,7 @@ func startConstantServer(t testing.TB) string {
 	for method, reply := range map[rpc.Method][]byte{
 		rpc.MethodGet:         buildPage(1),
 		rpc.MethodMutate:      new(row.Result).Append(nil),
-		rpc.MethodCompactScan: clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true}),
+		rpc.MethodCompactScan: clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true, RowCount: constantPageRowCount}),
 	} {
 		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
 	}
@@ -98,8 +98,13 @@ func openWarmOperations(t testing.TB, address string) map[string]func() {
 			_, err := table.Mutate(ctx, mutation.Reset(key).Set("m", "c0", key))
 			failOnError(err)
 		},
-		"scan of 1000 rows": func() {
+		"scan of 1000 owned rows": func() {
 			for _, err := range table.Scan(ctx, Range{Start: key}, ScanOptions{}) {
+				failOnError(err)
+			}
+		},
+		"scan of 1000 rows": func() {
+			for _, err := range table.WithRowReuse().Scan(ctx, Range{Start: key}, ScanOptions{}) {
 				failOnError(err)
 			}
 		},
@@ -139,6 +144,7 @@ func TestWarmOperationsAllocateNothingPerRow(t *testing.T) {
 	operations := openWarmOperations(t, startConstantServer(t))
 	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["get"]), 2.0)
 	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 rows"]), 10.0)
+	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 owned rows"]), 120.0)
 }
 
 func BenchmarkOperation(b *testing.B) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"sync"
 
@@ -12,8 +13,8 @@ import (
 // StartGet is [Table.Get] with a callback, which saves a goroutine and its
 // wake-ups per request. These rules hold for all Start methods:
 //   - The method does not block. Its arguments must not change until onDone runs.
-//   - onDone runs exactly once, on another goroutine, and must not block. A row
-//     is valid until it returns.
+//   - onDone runs exactly once, on another goroutine, and must not block. Its row
+//     or result belongs to it, unless t is from [Table.WithRowReuse].
 //   - The end of ctx may be noticed up to 200 ms late.
 func (t *Table) StartGet(ctx context.Context, key []byte, selection *Selection, onDone func(Row, error)) {
 	a := t.acquireAsyncCall(ctx, rpc.MethodGet, clientrpc.Target{Key: key})
@@ -34,8 +35,7 @@ func (t *Table) StartGetFirst(ctx context.Context, keys Range, reverse bool, sel
 	a.startRequest(a.scan.Validate())
 }
 
-// StartMutate is [Table.Mutate] with a callback. The result's cells are valid
-// until onDone returns. See [Table.StartGet] for the rules.
+// StartMutate is [Table.Mutate] with a callback. See [Table.StartGet] for the rules.
 func (t *Table) StartMutate(ctx context.Context, mutation *Mutation, onDone func(Result, error)) {
 	if t.needsExpiryCheck(mutation) {
 		go func(copied Mutation) { onDone(t.Mutate(ctx, &copied)) }(*mutation)
@@ -159,6 +159,9 @@ func (a *asyncCall) finishRequest(reply []byte, err error) {
 		}
 		a.deliverRow("scan from", reply, err)
 	case rpc.MethodMutate:
+		if !table.reusesRows {
+			reply = bytes.Clone(reply)
+		}
 		a.onResult(table.decodeResult(key, reply, a.write.markOutcome(err)))
 	default:
 		a.deliverRow("echo to the owner of", nil, err)
@@ -170,6 +173,9 @@ func (a *asyncCall) deliverRow(operationName string, page []byte, err error) {
 	var result Row
 	if err == nil {
 		result, err = a.buffer.decodeFirstRow(page, nil)
+	}
+	if !a.table.reusesRows {
+		result = result.Clone()
 	}
 	a.onRow(result, a.table.wrapError(operationName, a.target.Key, err))
 }

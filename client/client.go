@@ -104,6 +104,8 @@ func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.Can
 type Table struct {
 	client *Client
 	name   string
+	// reusesRows is set by WithRowReuse.
+	reusesRows bool
 	// admitRow may be nil.
 	admitRow rowAdmission
 	// writerToken is zero, or lets batches, range deletions, ingestions and alterations change a follower.

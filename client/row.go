@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"unsafe"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -52,16 +51,7 @@ func (r Row) GetValue(family, qualifier string) []byte {
 }
 
 // Clone returns a copy that shares no memory with the row.
-func (r Row) Clone() Row {
-	clone := Row{Key: bytes.Clone(r.Key)}
-	for _, cell := range r.Cells {
-		clone.Cells = append(clone.Cells, Cell{
-			Family: bytes.Clone(cell.Family), Qualifier: bytes.Clone(cell.Qualifier),
-			Timestamp: cell.Timestamp, Value: bytes.Clone(cell.Value),
-		})
-	}
-	return clone
-}
+func (r Row) Clone() Row { return new(rowCopier).copyRow(r, 1) }
 
 // Buffer is reusable memory for [Table.GetInto]. The zero Buffer is ready for
 // use. It is not safe for concurrent use.

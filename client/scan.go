@@ -45,7 +45,7 @@ type ScanOptions struct {
 	PageRows, PageBytes int
 	// OnEmptyPage, if set, is called in order with the rows for each page that has
 	// none, except the last. boundary is the start of the rest of the range, or its
-	// exclusive end if Reverse is set. It is valid only during the call.
+	// exclusive end if Reverse is set.
 	OnEmptyPage func(boundary []byte) error
 }
 
@@ -61,7 +61,8 @@ func (o *ScanOptions) validateLimit() error {
 // It is not a snapshot: each page is read when it is fetched, one page or up to
 // 16 small regions ahead of the caller. An error is the last element.
 //
-// A row is valid only in the iteration that receives it. [Row.Clone] keeps it.
+// The rows belong to the caller, unless t is from [Table.WithRowReuse]. Adjacent small rows share
+// up to 16 KiB, which a kept row retains and its [Row.Clone] does not.
 func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		if err := options.validateLimit(); err != nil {
@@ -85,7 +86,7 @@ func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.
 // reached their end or the limit.
 func (c *scanCursor) yieldPages(ctx context.Context, first *scanPage, yield func(Row, error) bool) bool {
 	if first.isLast {
-		return first.yieldRows(c.table.admitRow, yield)
+		return first.yieldRows(c.table, yield)
 	}
 	return yieldWithPrefetch(ctx, *c, *first, yield)
 }
@@ -93,7 +94,7 @@ func (c *scanCursor) yieldPages(ctx context.Context, first *scanPage, yield func
 // yieldWithPrefetch yields first and the pages that follow it. One goroutine
 // owns the cursor, so each page starts exactly where its predecessor ended.
 func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, yield func(Row, error) bool) bool {
-	admitRow := cursor.table.admitRow
+	table := cursor.table
 	ctx, cancel := context.WithCancel(ctx)
 	pages := make(chan scanPage)
 	go func() {
@@ -111,7 +112,7 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 			pageBuffers.Put(page.buffer)
 		}
 	}()
-	for page := first; page.yieldRows(admitRow, yield); page = <-pages {
+	for page := first; page.yieldRows(table, yield); page = <-pages {
 		if page.isLast {
 			return true
 		}
@@ -135,10 +136,12 @@ type scanPage struct {
 }
 
 // yieldRows consumes the page and reports whether the scan may continue.
-func (p *scanPage) yieldRows(admitRow rowAdmission, yield func(Row, error) bool) bool {
+func (p *scanPage) yieldRows(table *Table, yield func(Row, error) bool) bool {
 	defer pageBuffers.Put(p.buffer)
 	var reader row.PageReader
-	buffer, err := p.buffer, p.err
+	var copier rowCopier
+	buffer, admitRow, err := p.buffer, table.admitRow, p.err
+	remainingCount := min(p.maxRowCount, p.trailer.RowCount)
 	buffer.unpacker.Reset()
 	for reader.Reset(p.rows); err == nil && p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
 		if admitRow != nil {
@@ -148,12 +151,20 @@ func (p *scanPage) yieldRows(admitRow rowAdmission, yield func(Row, error) bool)
 			}
 		}
 		buffer.cells, err = buffer.unpacker.UnpackCells(&reader.Row, buffer.cells)
-		if err == nil && !yield(Row{Key: reader.Row.Key, Cells: castSlice[Cell](buffer.cells)}, nil) {
+		if err != nil {
+			break
+		}
+		next := Row{Key: reader.Row.Key, Cells: castSlice[Cell](buffer.cells)}
+		if !table.reusesRows {
+			next = copier.copyRow(next, remainingCount)
+			remainingCount--
+		}
+		if !yield(next, nil) {
 			return false
 		}
 	}
 	if err == nil && p.trailer.RowCount == 0 && !p.isLast && p.onEmptyPage != nil {
-		err = p.onEmptyPage(p.trailer.ResumeKey)
+		err = p.onEmptyPage(bytes.Clone(p.trailer.ResumeKey))
 	}
 	err = cmp.Or(err, reader.Err())
 	if err != nil {

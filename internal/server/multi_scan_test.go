@@ -17,10 +17,14 @@ import (
 
 func listRangeRows(ctx context.Context, table *client.Table, ranges []client.Range, options client.ScanOptions) ([][]string, error) {
 	rows := make([][]string, len(ranges))
+	var keptRows []client.RangeRow // Later pages must not change them.
 	for stored, err := range table.MultiScan(ctx, ranges, options) {
 		if err != nil {
 			return nil, err
 		}
+		keptRows = append(keptRows, stored)
+	}
+	for _, stored := range keptRows {
 		rows[stored.RangeIndex] = append(rows[stored.RangeIndex], formatRow(stored.Row))
 	}
 	return rows, nil

@@ -68,7 +68,7 @@ var (
 	// OpenSibling is client.Open for a client of the same cluster. All siblings share the cluster id
 	// that one of them learns, and start from the last server list of any of them, besides the seeds.
 	OpenSibling = functions.OpenSibling
-	// WithRowAdmission returns a handle whose gets and scans call admitRow, on the caller's
+	// WithRowAdmission is WithRowReuse, and its gets and scans call admitRow, on the caller's
 	// goroutine, before they decode a large row. Its error ends the read.
 	WithRowAdmission = functions.WithRowAdmission
 	// WithUnboundedUploadWait returns a handle whose Ingest waits beyond the client's timeout, as

@@ -31,7 +31,7 @@ func (s *tableScanner) scanRange(ctx context.Context, keys client.Range) error {
 			options.PageRows, options.Limit = 1, maxSingleRowPageCount
 		}
 		var scanErr error
-		for next, err := range s.table.Scan(ctx, client.Range{Start: bytes.Clone(keys.Start), End: keys.End}, options) {
+		for next, err := range s.table.WithRowReuse().Scan(ctx, client.Range{Start: bytes.Clone(keys.Start), End: keys.End}, options) {
 			scanErr = err
 			if err != nil {
 				break

@@ -86,7 +86,7 @@ func newScanCommand() *cobra.Command {
 			return err
 		}
 		options.Selection = selection
-		for row, err := range run.client.Table(arguments[0]).Scan(run.ctx, keys, options) {
+		for row, err := range run.client.Table(arguments[0]).WithRowReuse().Scan(run.ctx, keys, options) {
 			err = cmp.Or(err, format.printRow(run.printer, row))
 			if err != nil {
 				return err

@@ -82,7 +82,7 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 		if err != nil {
 			return err
 		}
-		tables[index] = opened.Table(tableName)
+		tables[index] = opened.Table(tableName).WithRowReuse()
 		if index == 0 {
 			serverName, keys, err = loadTable(ctx, opened)
 			if err != nil {

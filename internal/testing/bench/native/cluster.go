@@ -70,7 +70,7 @@ func (c *Cluster) cacheAddresses(status client.Status) {
 func (c *Cluster) CreateTable(ctx context.Context, table string, splitKeys [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	c.table = c.admin.Table(table)
+	c.table = c.admin.Table(table).WithRowReuse()
 	return c.admin.CreateTable(ctx, client.TableSpec{
 		Name: table, Families: []client.Family{{Name: family, MaxVersions: 1}}, SplitKeys: splitKeys, ChangeRetention: c.ChangeRetention,
 	})
