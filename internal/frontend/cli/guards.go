@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -57,6 +58,27 @@ func checkValuesAreNotFlags(root *cobra.Command, arguments []string) error {
 		}
 	}
 	return nil
+}
+
+// checkFlagsAreNotRepeated refuses a second value for a flag that takes one, which would replace
+// the first. A repeatable flag implements pflag.SliceValue.
+func checkFlagsAreNotRepeated(root *cobra.Command, arguments []string) (repetitionErr error) {
+	command, commandArguments, _ := root.Find(arguments)
+	flags := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.AddFlagSet(command.LocalFlags())
+	flags.AddFlagSet(command.InheritedFlags())
+	firstValues := map[string]string{}
+	// This sets no flag, and the execution reports any other error.
+	_ = flags.ParseAll(commandArguments, func(flag *pflag.Flag, value string) error {
+		_, isList := flag.Value.(pflag.SliceValue)
+		if first, isRepeated := firstValues[flag.Name]; isRepeated && !isList && (flag.NoOptDefVal == "" || value != first) {
+			repetitionErr = fmt.Errorf("--%s takes one value for the whole command, but got %.64q and %.64q; give it once, or run one command per value", flag.Name, first, value)
+		}
+		firstValues[flag.Name] = value
+		return repetitionErr
+	})
+	return repetitionErr
 }
 
 // checkPathsAreLocal refuses a URL, which the file system would take for a relative path.

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
 
@@ -83,4 +86,40 @@ func TestFlagWithoutValueTakesNoOtherFlag(t *testing.T) {
 	} {
 		require.NoError(t, checkValuesAreNotFlags(NewRootCommand(), strings.Fields(commandLine)), commandLine)
 	}
+}
+
+func TestRepeatedFlagIsRefused(t *testing.T) {
+	for commandLine, flagName := range map[string]string{
+		"table create usage --family daily --ttl 10y --family raw --ttl 90d": "ttl",
+		"delete-range readings --prefix=a --dry-run --prefix b":              "prefix",
+		"delete-range readings --all --dry-run --dry-run=false":              "dry-run",
+		"cluster --dir a down --dir b":                                       "dir",
+	} {
+		_, err := executeCommand(t, strings.Fields(commandLine)...)
+		require.ErrorContains(t, err, "--"+flagName+" takes one value", commandLine)
+	}
+	for _, commandLine := range []string{
+		"table create usage --family daily --family raw --ttl 90d", "delete-range readings --dry-run --dry-run",
+		"delete-range readings --start=--start", "get readings --cluster a -- --cluster b",
+	} {
+		require.NoError(t, checkFlagsAreNotRepeated(NewRootCommand(), strings.Fields(commandLine)), commandLine)
+	}
+}
+
+func TestOnlyListFlagsAreRepeatable(t *testing.T) {
+	root := NewRootCommand()
+	for commands := root.Commands(); len(commands) > 0; commands = slices.Concat(commands[1:], commands[0].Commands()) {
+		checkRepetitionOfEachFlag(t, commands[0])
+	}
+}
+
+func checkRepetitionOfEachFlag(t *testing.T, command *cobra.Command) {
+	checkRepetition := func(flag *pflag.Flag) {
+		arguments := append(strings.Fields(command.CommandPath())[1:], "--"+flag.Name+"=1", "--"+flag.Name+"=0")
+		_, isList := flag.Value.(pflag.SliceValue)
+		require.Equal(t, isList, checkFlagsAreNotRepeated(command.Root(), arguments) == nil, "%q", arguments)
+		require.True(t, isList || !strings.Contains(flag.Usage, "repeatable"), "%q", arguments)
+	}
+	command.LocalFlags().VisitAll(checkRepetition)
+	command.InheritedFlags().VisitAll(checkRepetition)
 }

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ func Run() int {
 }
 
 func executeArguments(ctx context.Context, root *cobra.Command, arguments []string) error {
-	if err := checkValuesAreNotFlags(root, arguments); err != nil {
+	if err := cmp.Or(checkValuesAreNotFlags(root, arguments), checkFlagsAreNotRepeated(root, arguments)); err != nil {
 		return err
 	}
 	root.SetArgs(arguments)

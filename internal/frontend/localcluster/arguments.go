@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,11 +43,24 @@ func (c *Cluster) buildArguments(current *description, node *Node) []string {
 		return append(arguments, "--raft-listen", node.Raft.Listen, "--members", strings.Join(members, ","),
 			"--bootstrap="+strconv.FormatBool(!current.Bootstrapped), "--replace="+strconv.FormatBool(node.IsReplacement))
 	}
-	return append(append(arguments,
+	return overrideFlags(append(arguments,
 		"--coordinators", strings.Join(peerAddresses, ","), "--peer-advertise", node.Peer.Advertise,
 		"--listen", node.Address, "--bigtable-listen", node.BigtableAddress,
 		"--bypass-page-cache="+strconv.FormatBool(options.BypassPageCache),
-	), options.ServerFlags...)
+	), options.ServerFlags)
+}
+
+// overrideFlags appends overrides to arguments, and removes the flags that they would repeat.
+// Each flag of arguments has a value, either after "=" or as the next element.
+func overrideFlags(arguments, overrides []string) []string {
+	for _, override := range overrides {
+		name, _, _ := strings.Cut(override, "=")
+		if index := slices.Index(arguments, name); index >= 0 && strings.HasPrefix(name, "--") {
+			arguments = slices.Delete(arguments, index, index+2)
+		}
+		arguments = slices.DeleteFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, name+"=") })
+	}
+	return append(arguments, overrides...)
 }
 
 // GetCertificateDirectory returns the administrator's credentials, or "" for a
