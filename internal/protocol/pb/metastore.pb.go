@@ -768,9 +768,13 @@ type GateReport struct {
 	// The member votes, and can open connections to a majority of the slots.
 	ReachesMajority bool `protobuf:"varint,24,opt,name=reaches_majority,json=reachesMajority,proto3" json:"reaches_majority,omitempty"`
 	// The request's padding. Releases up to 0.4.0 omit it.
-	Padding       []byte `protobuf:"bytes,25,opt,name=padding,proto3" json:"padding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Padding []byte `protobuf:"bytes,25,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The Raft term and index of the last write in a log that is not offered only
+	// because its checkpoint is stale. Zero otherwise, and from release 0.5.0.
+	UnverifiedTerm  uint64 `protobuf:"varint,26,opt,name=unverified_term,json=unverifiedTerm,proto3" json:"unverified_term,omitempty"`
+	UnverifiedIndex uint64 `protobuf:"varint,27,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GateReport) Reset() {
@@ -969,6 +973,20 @@ func (x *GateReport) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *GateReport) GetUnverifiedTerm() uint64 {
+	if x != nil {
+		return x.UnverifiedTerm
+	}
+	return 0
+}
+
+func (x *GateReport) GetUnverifiedIndex() uint64 {
+	if x != nil {
+		return x.UnverifiedIndex
+	}
+	return 0
 }
 
 // MetastoreCheckpoint describes a verified state of one member directory's database.
@@ -1358,7 +1376,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\x12+\n" +
 	"\x11checksum_revision\x18\n" +
 	" \x01(\x03R\x10checksumRevision\x12\x18\n" +
-	"\apadding\x18\v \x01(\fR\apadding\"\xbf\x06\n" +
+	"\apadding\x18\v \x01(\fR\apadding\"\x93\a\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
@@ -1391,7 +1409,9 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\bchecksum\x18\x16 \x01(\x06H\x01R\bchecksum\x88\x01\x01\x12\x16\n" +
 	"\x06damage\x18\x17 \x01(\tR\x06damage\x12)\n" +
 	"\x10reaches_majority\x18\x18 \x01(\bR\x0freachesMajority\x12\x18\n" +
-	"\apadding\x18\x19 \x01(\fR\apaddingB\r\n" +
+	"\apadding\x18\x19 \x01(\fR\apadding\x12'\n" +
+	"\x0funverified_term\x18\x1a \x01(\x04R\x0eunverifiedTerm\x12)\n" +
+	"\x10unverified_index\x18\x1b \x01(\x04R\x0funverifiedIndexB\r\n" +
 	"\v_cluster_idB\v\n" +
 	"\t_checksumJ\x04\b\b\x10\t\"\xc7\x01\n" +
 	"\x13MetastoreCheckpoint\x12)\n" +
