@@ -918,7 +918,9 @@ type ClusterTime struct {
 	UnixMicroseconds int64                  `protobuf:"varint,1,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	Steps            []*TimeStep            `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The intervals in which expiry was held, without ids. A current hold ends at the maximum int64.
-	ExpiryHolds   []*TimeStep `protobuf:"bytes,3,rep,name=expiry_holds,json=expiryHolds,proto3" json:"expiry_holds,omitempty"`
+	ExpiryHolds []*TimeStep `protobuf:"bytes,3,rep,name=expiry_holds,json=expiryHolds,proto3" json:"expiry_holds,omitempty"`
+	// A snapshot with a higher id was cut at cluster version 3 or later. Zero if unknown, as from a leader of release 0.5.0.
+	V3Revision    uint64 `protobuf:"varint,4,opt,name=v3_revision,json=v3Revision,proto3" json:"v3_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +974,13 @@ func (x *ClusterTime) GetExpiryHolds() []*TimeStep {
 		return x.ExpiryHolds
 	}
 	return nil
+}
+
+func (x *ClusterTime) GetV3Revision() uint64 {
+	if x != nil {
+		return x.V3Revision
+	}
+	return 0
 }
 
 // RequestHorizon is the revision up to which the records of requests may have been deleted.
@@ -3111,11 +3120,13 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0fsnapshot_cursor\x18\x1e \x01(\v2\x1b.regiondb.v1.SnapshotCursorR\x0esnapshotCursor\x12%\n" +
 	"\x0estart_revision\x18\x1f \x01(\x03R\rstartRevision\x12;\n" +
 	"\fcluster_time\x18  \x01(\v2\x18.regiondb.v1.ClusterTimeR\vclusterTime\x12*\n" +
-	"\x11first_change_time\x18! \x01(\x03R\x0ffirstChangeTime\"\xa1\x01\n" +
+	"\x11first_change_time\x18! \x01(\x03R\x0ffirstChangeTime\"\xc2\x01\n" +
 	"\vClusterTime\x12+\n" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12+\n" +
 	"\x05steps\x18\x02 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\x128\n" +
-	"\fexpiry_holds\x18\x03 \x03(\v2\x15.regiondb.v1.TimeStepR\vexpiryHolds\",\n" +
+	"\fexpiry_holds\x18\x03 \x03(\v2\x15.regiondb.v1.TimeStepR\vexpiryHolds\x12\x1f\n" +
+	"\vv3_revision\x18\x04 \x01(\x04R\n" +
+	"v3Revision\",\n" +
 	"\x0eRequestHorizon\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
