@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** An acknowledged record in the undecided tail had advanced the TTL clock of all rows. The new owner withheld only that record's row, and read the others at the clock before it.
 
-**Fix.** A region with undecided records reads at the TTL clock of the last of them. Every record that a read can have depended on is acknowledged, and so stays in the final log.
+**Fix.** A region with undecided records refuses a read of a cell that expires by the last of them, stores that record's TTL clock in its manifest, and then answers the retry.
+
+**First fix.** It read at that clock at once. If the record was never acknowledged and its copies were lost, the next owner showed the cells again for a second.
 
 **Test.** `TestCellThatAnUndecidedRecordExpiredDoesNotReturn`.
-
-**Limit.** If the last such record was never acknowledged, and all servers that hold it fail before it has three copies, the log ends earlier. The cells that expired between the two records are then readable until the next owner has logged the time, within a second.

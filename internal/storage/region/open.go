@@ -110,9 +110,6 @@ func (r *Region) finishOpening(ctx context.Context, logs LogReader) error {
 	}
 	r.expiryLimit = raiseExpiryLimit(r.expiryLimit, r.manifest)
 	r.publishReadPoint(r.timestamp, r.expiryLimit)
-	if undecided := r.undecided.clock; undecided.getExpiryTime() > limitExpiry(r.timestamp, r.expiryLimit) {
-		r.publishReadPoint(max(r.timestamp, undecided.timestamp), undecided.expiryLimit)
-	}
 	r.changeClock.MarkDurable(r.changeClock.GetTime())
 	if err := r.detectLostChanges(ctx, logs); err != nil {
 		return err

@@ -113,12 +113,13 @@ func (r *Region) CommitUndecidedClock(commit func(expiryTime int64) error) error
 	now := r.getWriteTime()
 	canCommit, clocks := r.canBindNextOwner(now), &pb.Manifest{TimestampMark: r.readPoint.Load(), ExpiryLimit: r.durableExpiryLimit.Load()}
 	r.mutex.Unlock()
-	if !r.hasRefusedRead.Swap(false) || now.getExpiryTime() <= getFlushedExpiryTime(clocks) || !canCommit {
+	expiryTime := max(now.getExpiryTime(), r.undecided.clock.getExpiryTime())
+	if !r.hasRefusedRead.Swap(false) || expiryTime <= getFlushedExpiryTime(clocks) || !canCommit {
 		return nil
 	}
-	err := commit(now.getExpiryTime())
+	err := commit(expiryTime)
 	if err == nil {
-		clocks.RaiseExpiryTime(now.getExpiryTime())
+		clocks.RaiseExpiryTime(expiryTime)
 		r.mutex.Lock()
 		r.publishReadPoint(clocks.TimestampMark, clocks.ExpiryLimit)
 		r.mutex.Unlock()
@@ -134,14 +135,14 @@ func (r *Region) getOverdueTime(schema *pb.Schema, expiryTime int64) int64 {
 	if !schema.HasTTL() {
 		return 0
 	}
-	maxDelay := maxExpiryDelay.Microseconds()
-	if clusterTime, isExpiryHeld := r.engine.config.Clock.ReadTime(); isExpiryHeld || clusterTime-maxDelay <= expiryTime {
-		return 0
+	maxDelay, overdueTime := maxExpiryDelay.Microseconds(), r.undecided.clock.getExpiryTime()
+	if clusterTime, isExpiryHeld := r.engine.config.Clock.ReadTime(); !isExpiryHeld && clusterTime-maxDelay > expiryTime {
+		r.mutex.Lock()
+		now := r.getWriteTime()
+		r.mutex.Unlock()
+		overdueTime = max(overdueTime, min(now.getExpiryTime(), now.clusterTime)-maxDelay)
 	}
-	r.mutex.Lock()
-	now := r.getWriteTime()
-	r.mutex.Unlock()
-	if overdueTime := min(now.getExpiryTime(), now.clusterTime) - maxDelay; overdueTime > expiryTime {
+	if overdueTime > expiryTime {
 		return overdueTime
 	}
 	return 0

@@ -16,8 +16,8 @@ type undecidedRows struct {
 	// incarnation names the log. It is zero if the region has no undecided record.
 	incarnation uint64
 	ranges      rangeSet
-	// clock is that of the last record. If it was acknowledged, reads have seen the cells of all
-	// rows expire by it.
+	// clock is that of the last record. Reads may have seen the cells of all rows expire by it, and a
+	// later owner may lack it. So a read of such a cell fails until the manifest has this clock.
 	clock writeTime
 }
 

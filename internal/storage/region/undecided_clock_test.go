@@ -31,7 +31,18 @@ func TestCellThatAnUndecidedRecordExpiredDoesNotReturn(t *testing.T) {
 		h.applyOperations("undecided", setCell("q", "2"))
 		require.Empty(h.t, h.getCells("expired"))
 
-		require.Empty(h.t, getCells(h.t, h.openUndecidedRegion(), "expired"))
+		// Neither answer is safe yet: the undecided record may be acknowledged, and may be discarded.
+		h.clock.SetMicroseconds(startTime)
+		h.Log.SetAppendError(region.ErrUnavailable)
+		successor := &harness{t: h.t, region: h.openUndecidedRegion()}
+		require.ErrorIs(h.t, successor.getReadError("expired", nil), region.ErrOverdueCell)
+		var committedTime int64
+		require.NoError(h.t, successor.region.CommitUndecidedClock(func(expiryTime int64) error {
+			committedTime = expiryTime
+			return nil
+		}))
+		require.GreaterOrEqual(h.t, committedTime, startTime+11*second)
+		require.Empty(h.t, getCells(h.t, successor.region, "expired"))
 	})
 }
 
