@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** Such a start waits until 3 s after the first server's heartbeat.
 
-**Limit.** If the servers' clocks do not break the tie either, time is late, as docs/clocks.md states. The dropped table is then kept, but cells expire by their late timestamps.
+**Second fix.** Where the servers' clocks did not break the tie either, the start still took the earlier clock, and cells expired by their late timestamps. Any two clocks that differ by over 2 s are now a tie. The start waits unless the servers agree with the earlier one, or with a later one that freezes expiry, and `status` names the remedy. `TestWritesWaitWhileNoClockBreaksATie` fails without that.

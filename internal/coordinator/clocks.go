@@ -19,6 +19,9 @@ const maxClockError = time.Second
 func readClusterTime(timeKeeper *clustertime.Keeper) (*pb.ClockReading, error) {
 	reading := timeKeeper.ReadClock()
 	if reading.ClusterMicroseconds == 0 {
+		if timeKeeper.HasTiedClocks() {
+			return reading, rpc.Errorf(rpc.CodeUnavailable, "%s", clustertime.TiedClocksWarning)
+		}
 		return reading, rpc.Errorf(rpc.CodeUnavailable, "the leader has not learned cluster time yet")
 	}
 	return reading, nil
@@ -103,6 +106,9 @@ func (r *statusReporter) addClockStatus(status *pb.ClusterStatus, samples map[ui
 		addWarning("cluster time does not follow a step of the coordinators' clocks; %s", advice)
 	} else if reading.IsExpiryHeld {
 		addWarning("expiry is held, because the clocks advanced by over %v while the cluster was stopped; %s", clustertime.MaxStep, advice)
+	}
+	if r.timeKeeper.HasTiedClocks() {
+		addWarning("%s", clustertime.TiedClocksWarning)
 	}
 	slices.Sort(status.ClockWarnings)
 	status.ClockWarnings = slices.Compact(status.ClockWarnings)

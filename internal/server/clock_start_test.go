@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -29,6 +30,36 @@ func TestServersBreakATieOfClocksAfterALongStop(t *testing.T) {
 		f.requireClusterTime(stopDuration)
 		require.Equal(t, rows, f.scanTable())
 		require.Contains(t, f.getClockWarnings(), "expiry is held")
+	})
+}
+
+func TestWritesWaitWhileNoClockBreaksATie(t *testing.T) {
+	for _, stopDuration := range []time.Duration{72 * time.Hour, 4 * time.Minute} {
+		t.Run(stopDuration.String(), func(t *testing.T) { checkTiedStart(t, stopDuration) })
+	}
+}
+
+func checkTiedStart(t *testing.T, stopDuration time.Duration) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.putExpiringRows()
+		f.KillCoordinator("coordinator-3")
+		for index, name := range slices.Sorted(maps.Keys(f.Servers)) {
+			f.GetClock(name).SetOffset(time.Duration(index+1) * time.Hour)
+		}
+		f.stepClocks(stopDuration, "coordinator-1", "coordinator-3")
+		f.restartWithCoordinators(coordinatorNames[:2]...)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := f.table.Mutate(ctx, newPut("late", "v"))
+		require.ErrorContains(t, err, "cluster time")
+		require.Contains(t, f.getClockWarnings(), "start the absent coordinator")
+
+		f.StartCoordinator("coordinator-3")
+		f.mutateRow(newPut("late", "v"))
+		f.requireStatusTime(stopDuration)
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, "v", f.getValue("late"))
 	})
 }
 

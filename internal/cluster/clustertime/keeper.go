@@ -55,6 +55,7 @@ type Keeper struct {
 	ownCheckpointTime int64
 	steps             stepQueue
 	serverClocks      serverClocks
+	hasTiedClocks     atomic.Bool
 }
 
 // pollResult holds the replies of the coordinators that answered, this one included.

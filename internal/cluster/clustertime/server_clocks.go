@@ -32,9 +32,9 @@ func (k *Keeper) RecordServerClock(processID uint64, wallMicroseconds int64) {
 	}
 }
 
-// checkSupport reports whether a majority of the reported clocks agrees with offset. That is
-// decided tieBreakTimeout after the first report. Without a server, no client needs a time.
-func (s *serverClocks) checkSupport(offset int64) (isSupported, isDecided bool) {
+// isSupported reports whether a majority of the reported clocks agrees with offset. It is
+// false until tieBreakTimeout after the first report.
+func (s *serverClocks) isSupported(offset int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	supportCount := 0
@@ -43,5 +43,5 @@ func (s *serverClocks) checkSupport(offset int64) (isSupported, isDecided bool) 
 			supportCount++
 		}
 	}
-	return supportCount >= max(getMajority(len(s.offsets)), minSupportCount), s.offsets != nil && time.Since(s.firstReportTime) >= tieBreakTimeout
+	return supportCount >= max(getMajority(len(s.offsets)), minSupportCount) && time.Since(s.firstReportTime) >= tieBreakTimeout
 }

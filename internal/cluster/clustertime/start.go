@@ -94,36 +94,42 @@ func adoptRunningTime(replies pollResult, walls offsetBounds, hasMajority bool) 
 	return adopted
 }
 
-// resumeFromCheckpoint chooses the time after all coordinators were stopped. Of the clocks
-// that can be the median it takes the earliest that the checkpoint does not refute, which
-// expires nothing too soon. It takes a later one only with a hold of expiry, and if the
-// servers' clocks agree with it. It returns nil while it waits for those.
+// resumeFromCheckpoint chooses the time after all coordinators were stopped, among the clocks that can be
+// the median and that the checkpoint does not refute. If those disagree, a wrong earlier one would give cells
+// late timestamps, and a wrong later one would expire cells. It then returns nil until the servers' clocks
+// agree with the earliest, or with a later one by which nothing expires.
 func (k *Keeper) resumeFromCheckpoint(replies pollResult, walls offsetBounds) *estimate {
 	checkpointOffset := k.checkpointTime - addUptime(0)
-	needsHold := func(offset int64) bool { return k.checkpointTime != 0 && !isWithin(offset, checkpointOffset, MaxStep) }
-	candidates := []int64{max(walls.upper, checkpointOffset)}
+	var candidates []int64
 	for _, reply := range replies {
 		if candidate := walls.clampOffset(reply.wall.lower); candidate >= checkpointOffset {
 			candidates = append(candidates, candidate)
 		}
 	}
+	if len(candidates) == 0 {
+		candidates = []int64{max(walls.upper, checkpointOffset)}
+	}
 	slices.Sort(candidates)
-	offset := candidates[0]
+	isTied := !isWithin(candidates[0], candidates[len(candidates)-1], agreementTolerance)
 	for _, candidate := range candidates {
-		if !needsHold(candidate) || isWithin(candidate, candidates[0], agreementTolerance) {
+		isFrozen := k.checkpointTime != 0 && !isWithin(candidate, checkpointOffset, MaxStep)
+		if isTied && (candidate != candidates[0] && !isFrozen || !k.serverClocks.isSupported(candidate)) {
 			continue
 		}
-		isSupported, isDecided := k.serverClocks.checkSupport(candidate)
-		if !isDecided {
-			return nil
+		if isFrozen {
+			return &estimate{candidate, true, k.checkpointTime}
 		}
-		if isSupported {
-			offset = candidate
-			break
-		}
+		return &estimate{offset: candidate}
 	}
-	if needsHold(offset) {
-		return &estimate{offset, true, k.checkpointTime}
+	if !k.hasTiedClocks.Swap(true) {
+		k.config.Logger.Warn(TiedClocksWarning)
 	}
-	return &estimate{offset: offset}
+	return nil
 }
+
+// TiedClocksWarning describes the state in which HasTiedClocks is true.
+const TiedClocksWarning = "writes wait for cluster time, because the running coordinators' clocks disagree and the servers' clocks do not decide; " +
+	"correct the wrong clock, or start the absent coordinator"
+
+// HasTiedClocks reports whether the keeper has no time because the clocks disagree.
+func (k *Keeper) HasTiedClocks() bool { return k.hasTiedClocks.Load() && k.current.Load() == nil }

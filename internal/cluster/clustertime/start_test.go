@@ -32,6 +32,9 @@ func newReplies(wallErrors ...time.Duration) (replies pollResult, walls offsetBo
 func TestStartTakesTheEarliestClockThatTheCheckpointDoesNotRefute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		keeper := &Keeper{checkpointTime: time.Now().Add(-time.Minute).UnixMicro()}
+		keeper.RecordServerClock(1, time.Now().UnixMicro())
+		keeper.RecordServerClock(2, time.Now().UnixMicro())
+		time.Sleep(tieBreakTimeout)
 		learned := keeper.resumeFromCheckpoint(newReplies(-24*time.Hour, 10*time.Minute, 0))
 		require.Equal(t, time.Now().UnixMicro(), addUptime(learned.offset))
 	})

@@ -134,11 +134,6 @@ var dataLossMutants = []mutant{
 		"server", "WithoutRegionsBlocksNoGrant",
 	},
 	{
-		"reads use the TTL clock of the undecided records",
-		"storage/region/open.go", "r.publishReadPoint(max(r.timestamp, undecided.timestamp), undecided.expiryLimit)", "",
-		"storage/region", "AnUndecidedRecordExpired",
-	},
-	{
 		"a merge skips an unreadable file only if all its keys are deleted",
 		"storage/merge/open.go", "return isCovered && (", "return isCovered || (",
 		"server", "UnreadableFileOnlyIfItsWholeRange",

@@ -112,6 +112,16 @@ var mutants = []mutant{
 		"cluster/clustertime", "StartCountsTheClock",
 	},
 	{
+		"a start waits while no clock breaks a tie",
+		"cluster/clustertime/start.go", "if isTied && (", "if isTied && candidate != candidates[0] && (",
+		"server", "WritesWaitWhileNoClockBreaksATie",
+	},
+	{
+		"a read waits until the TTL clock of an undecided record is stored",
+		"storage/region/stalled_clock.go", "maxExpiryDelay.Microseconds(), r.undecided.clock.getExpiryTime()", "maxExpiryDelay.Microseconds(), int64(0)",
+		"storage/region", "UndecidedRecordExpired",
+	},
+	{
 		"a delayed reply does not set a start back",
 		"cluster/clustertime/start.go", "k.raiseLowerBounds(k.pollClocks(ctx))", "k.pollClocks(ctx)",
 		"cluster/clustertime", "DelayedRepliesDoNotSetAStartBack",
