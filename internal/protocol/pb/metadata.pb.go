@@ -989,6 +989,9 @@ type Server struct {
 	HasFailedDisk bool `protobuf:"varint,26,opt,name=has_failed_disk,json=hasFailedDisk,proto3" json:"has_failed_disk,omitempty"`
 	// The leader gets no answer at peer_address, directly or through a relay. A new process clears it.
 	IsUnreachable bool `protobuf:"varint,27,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
+	// The kernel's boot id, unless an operator chose machine_id. Registration gives
+	// all servers with one boot id the same machine_id.
+	BootId        string `protobuf:"bytes,40,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1178,13 @@ func (x *Server) GetIsUnreachable() bool {
 		return x.IsUnreachable
 	}
 	return false
+}
+
+func (x *Server) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
 }
 
 // NodeVersion is a node's release and the cluster versions that it supports.
@@ -1940,7 +1950,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fwriter_token\x18\x02 \x01(\x06R\vwriterToken\x12+\n" +
 	"\x12may_have_lost_data\x18\x03 \x01(\bR\x0fmayHaveLostData\x12!\n" +
-	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\x89\a\n" +
+	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\xa2\a\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1968,7 +1978,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x10is_declared_gone\x18\x18 \x01(\bR\x0eisDeclaredGone\x128\n" +
 	"\x18max_accepted_incarnation\x18\x19 \x01(\x04R\x16maxAcceptedIncarnation\x12&\n" +
 	"\x0fhas_failed_disk\x18\x1a \x01(\bR\rhasFailedDisk\x12%\n" +
-	"\x0eis_unreachable\x18\x1b \x01(\bR\risUnreachable\"A\n" +
+	"\x0eis_unreachable\x18\x1b \x01(\bR\risUnreachable\x12\x17\n" +
+	"\aboot_id\x18( \x01(\tR\x06bootId\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x12\n" +
