@@ -26,7 +26,7 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 	if _, _, err := defineTable(request.Table, 0, nil); err != nil {
 		return err
 	}
-	table.HoldsExpiry = source.GetHoldsExpiry() && a.canHoldExpiry()
+	table.HoldsExpiry = source.GetHoldsExpiry()
 	now, err := readClusterTime(a.timeKeeper)
 	if err != nil {
 		return err

@@ -15,9 +15,6 @@ import (
 
 // purgeDeleted compacts a key range, and then has every server delete its obsolete files and log records.
 func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purge *pb.PurgeDeleted, response *pb.AdminResponse) error {
-	if err := a.requireV2("purging deleted data"); err != nil {
-		return err
-	}
 	table, err := a.tracker.findTable(request.Table)
 	if err != nil {
 		return err

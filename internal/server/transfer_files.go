@@ -36,6 +36,8 @@ func (t *transfer) executeRequest(request *pb.TransferRequest) (_ *pb.TransferRe
 	switch {
 	case request.GetExportFile() != nil:
 		return &pb.TransferReply{}, t.exportFile(request.GetExportFile(), request.CopyIds)
+	case request.GetVerifyObject() != nil && t.bucket != nil:
+		return &pb.TransferReply{}, t.readObject(io.Discard, request.GetVerifyObject().Name, request.GetVerifyObject().SizeBytes)
 	case len(request.GetImportParts().GetParts()) > 0:
 		job := partImport{transfer: t, request: request.GetImportParts(), sourceClusterID: request.SourceClusterId, copyIDs: request.CopyIds}
 		defer job.releaseFiles()
@@ -122,6 +124,20 @@ func (t *transfer) visitChunks(file backupfile.File, visit func(chunk []byte) er
 	return nil
 }
 
+// readObject copies the content of an object of the bucket or the client to output, and verifies its checksum.
+func (t *transfer) readObject(output io.Writer, name string, objectBytes int64) error {
+	object := &stepReader{transfer: t, unannouncedBytes: objectBytes}
+	if t.bucket != nil {
+		download, err := t.bucket.OpenObject(t.ctx, name)
+		if err != nil {
+			return err
+		}
+		defer download.Close()
+		object.source = download
+	}
+	return backupfile.DecodeObject(output, object, name, objectBytes)
+}
+
 var errTemporarySnapshotDropped = rpc.Errorf(rpc.CodeNotFound, "the temporary snapshot was dropped")
 
 // partImport writes the files of a backup as new files of this server's incarnation.
@@ -196,21 +212,12 @@ func (i *partImport) importFiles() (err error) {
 }
 
 func (i *partImport) importFile(file backupfile.File, replicaIDs []uint64) (*pb.StoredFile, error) {
-	object := &stepReader{transfer: i.transfer, unannouncedBytes: file.GetObjectSize()}
-	if i.bucket != nil {
-		download, err := i.bucket.OpenObject(i.ctx, file.ObjectName)
-		if err != nil {
-			return nil, err
-		}
-		defer download.Close()
-		object.source = download
-	}
 	writer, err := i.owner.server.files.CreateFile(i.ctx, replicaIDs, pb.FilePurpose_FILE_PURPOSE_BULK)
 	if err != nil {
 		return nil, err
 	}
 	i.writers = append(i.writers, writer)
-	if err := backupfile.DecodeObject(writer, object, file.ObjectName, file.GetObjectSize()); err != nil {
+	if err := i.readObject(writer, file.ObjectName, file.GetObjectSize()); err != nil {
 		return nil, err
 	}
 	return writer.Finish(i.ctx)

@@ -79,6 +79,8 @@ func TestBackupToS3(t *testing.T) {
 	object := f.listObjects(backupfile.Directory)[0]
 	require.NoError(t, putBytes(t.Context(), f.store, object.Name, make([]byte, object.SizeBytes)))
 	f.requireRestoreFailure("damaged", RestoreOptions{}, object.Name+" does not match its checksum")
+	require.Equal(t, 1, f.createBackup().CopiedFileCount)
+	require.Equal(t, f.scanRows(sourceName), f.restoreRows("repaired", RestoreOptions{}))
 
 	logPaths, err := fs.Glob(os.DirFS(directory), "*/*.log")
 	require.NoError(t, err)

@@ -14,7 +14,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -31,7 +30,7 @@ type Created struct {
 	manifest *pb.BackupManifest
 }
 
-// Create takes a snapshot of tableName, and copies those of its files that store lacks.
+// Create takes a snapshot of tableName, and copies those of its files of which store has no intact copy.
 func Create(ctx context.Context, cluster *client.Client, tableName string, store objectstore.Store, options Options) (created Created, _ error) {
 	store = objectstore.RequireMounts(store)
 	table, err := cluster.Table(tableName).Describe(ctx)
@@ -131,11 +130,10 @@ func (s *session) buildManifest(ctx context.Context, snapshot *pb.Snapshot) (*pb
 	for _, part := range parts {
 		part.Manifest.Files = slices.DeleteFunc(part.Manifest.Files, (*pb.FileReference).GetHasOnlyRequests)
 	}
-	manifest := &pb.BackupManifest{FormatVersion: formatVersion, ClusterId: s.clusterID, Table: snapshot.Table, UnixMicroseconds: snapshot.UnixMicroseconds, Parts: parts}
-	if s.clusterVersion < clusterversion.V2 {
-		manifest.FormatVersion = singleCopyFormatVersion
-	}
-	return manifest, nil
+	return &pb.BackupManifest{
+		FormatVersion: formatVersion, ClusterId: s.clusterID, ClusterVersion: uint32(s.clusterVersion),
+		Table: snapshot.Table, UnixMicroseconds: snapshot.UnixMicroseconds, Parts: parts,
+	}, nil
 }
 
 // writeBackup succeeds only if every file has a usable copy after the manifest was written.
@@ -160,25 +158,25 @@ func (s *session) writeBackup(ctx context.Context, manifest *pb.BackupManifest) 
 }
 
 // copyMissingFiles keeps a claim on the files of manifest, and adds those that it copies to created.
+// It deletes a damaged copy only after its replacement is stored.
 func (s *session) copyMissingFiles(ctx context.Context, manifest *pb.BackupManifest, created *Created) error {
 	if err := writeManifest(ctx, s.store, runningDirectory, manifest); err != nil {
 		return err
 	}
 	defer clock.StartRepeating(ctx, claimTimeout/4, func(ctx context.Context) { _ = writeManifest(ctx, s.store, runningDirectory, manifest) })()
 	for roundCount := 0; ; roundCount++ {
-		stored, err := readInventory(ctx, s.store, "")
+		files, err := s.findMissingFiles(ctx, listFiles(manifest))
 		if err != nil {
 			return err
 		}
-		files := stored.selectFilesBelow(copyUsable, listFiles(manifest))
 		if len(files) == 0 {
-			return nil
+			return visitConcurrently(ctx, deletionConcurrency, s.listDamagedCopies(), func(ctx context.Context, name string) error { return deleteObject(ctx, s.store, name) })
 		} else if roundCount == maxCopyRoundCount {
 			return fmt.Errorf("%v has no usable copy of %s after %d uploads: a prune or a lifecycle rule takes it", s.store, files[0].ObjectName, roundCount)
 		}
 		created.CopiedFileCount += len(files)
 		created.CopiedBytes += sumObjectSizes(files)
-		s.options.Progress.TotalBytes.Store(created.CopiedBytes)
+		s.options.Progress.TotalBytes.Add(sumObjectSizes(files))
 		// The largest files go first, so that the last ones are short.
 		slices.SortStableFunc(files, func(a, b backupfile.File) int { return cmp.Compare(b.SizeBytes, a.SizeBytes) })
 		if err := visitConcurrently(ctx, s.getConcurrency(), files, s.exportFile); err != nil {
@@ -189,15 +187,18 @@ func (s *session) copyMissingFiles(ctx context.Context, manifest *pb.BackupManif
 
 // exportFile writes a new copy in each attempt.
 func (s *session) exportFile(ctx context.Context, file backupfile.File) error {
+	var copyID uint64
 	drawCopyID := func() uint64 {
-		if s.clusterVersion < clusterversion.V2 {
-			return 0
-		}
-		return rand.Uint64() | 1<<63
+		copyID = rand.Uint64() | 1<<63
+		return copyID
 	}
-	return s.runExport(ctx, file, drawCopyID, func(newCopy backupfile.File, object io.Reader) error {
+	err := s.runExport(ctx, file, drawCopyID, func(newCopy backupfile.File, object io.Reader) error {
 		return s.store.PutObject(ctx, newCopy.ObjectName, object, newCopy.GetObjectSize())
 	})
+	if err == nil {
+		s.isIntact.Store(file.SelectCopy(copyID).ObjectName, true)
+	}
+	return err
 }
 
 // runExport passes the object of each attempt to relay, unless the servers reach the store themselves.

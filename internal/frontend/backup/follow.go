@@ -22,12 +22,6 @@ const (
 	// A segment is written after segmentInterval, or once it has maxSegmentBytes before compression.
 	segmentInterval = 3 * time.Second
 	maxSegmentBytes = 16 << 20
-	// backupRetryInterval follows the failure of a periodic backup.
-	backupRetryInterval = time.Minute
-	// presenceCheckInterval is the time between the checks that the location still has the newest backup.
-	presenceCheckInterval = 10 * time.Second
-	// gapCheckInterval is the time between the listings of all segments.
-	gapCheckInterval = 5 * time.Minute
 )
 
 // FollowOptions configure Follow.
@@ -52,6 +46,10 @@ type follower struct {
 	entries []byte
 	// uncheckedNames are those of the segments that isPathBroken has not seen after a child was written.
 	uncheckedNames []string
+	// hasOwnBase is set if selectStart has taken a backup, so that its files are verified.
+	hasOwnBase bool
+	// damagedSegments has the names of the segments that verifySegments has found damaged.
+	damagedSegments sync.Map
 	// mayHaveGap makes isPathBroken list the segments.
 	mayHaveGap atomic.Bool
 	// schemaVersion is that of the last written header.
@@ -82,7 +80,8 @@ func Follow(ctx context.Context, cluster *client.Client, tableName string, store
 		defer clock.StartRepeating(ctx, segmentInterval, f.fetchClusterTime)()
 		backupContext, stopBackups := context.WithCancel(ctx)
 		var backups sync.WaitGroup
-		backups.Go(func() { f.repeatBackups(backupContext, base) })
+		isVerified := f.hasOwnBase
+		backups.Go(func() { f.repeatBackups(backupContext, base, isVerified) })
 		err = f.copyWithoutGaps(ctx, table.ID)
 		stopBackups()
 		backups.Wait()
@@ -119,14 +118,13 @@ func (f *follower) selectStart(ctx context.Context, tableID uint64) (*pb.BackupM
 		return nil, err
 	}
 	if base != nil {
-		tree, err := listSegments(ctx, f.store)
+		covered, err := f.verifySegments(ctx, base)
 		if err != nil {
 			return nil, err
 		}
-		covered := tree.findCoverage(base)
 		if last := covered.last; last != nil {
 			if f.header, _, err = readSegment(ctx, f.store, last); err != nil {
-				return nil, fmt.Errorf("%w; delete that object to copy its changes again", err)
+				return nil, err
 			}
 			f.markWritten(last)
 			if err := f.checkCursor(ctx); !consumer.IsGap(err) || last.watermark >= covered.cursor.GetWatermark() {
@@ -147,6 +145,7 @@ func (f *follower) selectStart(ctx context.Context, tableID uint64) (*pb.BackupM
 	} else if _, hasCursor := getCursor(created.manifest); !hasCursor {
 		return nil, fmt.Errorf("the change retention of table %q was removed", f.tableName)
 	}
+	f.hasOwnBase = true
 	f.startTree(created.manifest)
 	return created.manifest, nil
 }
@@ -270,9 +269,9 @@ func (f *follower) isPathBroken(ctx context.Context) (hasGap bool) {
 	}
 	base, err := f.findNewestBackup(ctx, f.next.tableID)
 	if err == nil && base != nil { // Otherwise repeatBackups takes one.
-		var tree segmentTree
-		tree, err = listSegments(ctx, f.store)
-		hasGap = err == nil && tree.findCoverage(base).hasGap
+		var covered coverage
+		covered, err = f.findIntactCoverage(ctx, base)
+		hasGap = err == nil && covered.hasGap
 	}
 	if err == nil {
 		f.uncheckedNames = f.uncheckedNames[len(f.uncheckedNames)-1:]
@@ -311,79 +310,6 @@ func (f *follower) writeSegment(ctx context.Context) error {
 		f.markWritten(&written)
 	}
 	return err
-}
-
-// repeatBackups bounds what a restore replays, and lets a prune delete segments. Its failures
-// do not interrupt the segments.
-func (f *follower) repeatBackups(ctx context.Context, newest *pb.BackupManifest) {
-	for lastTime, checkTime, gapCheckTime := time.Now(), time.Now(), time.Now(); clock.Sleep(ctx, time.Second); {
-		// Change time includes the time before this process, but stands still during a clock step.
-		cursor, _ := getCursor(newest)
-		age := max(time.Since(lastTime), time.UnixMicro(f.Monitor.GetWatermark()).Sub(time.UnixMicro(cursor.GetLastTime())))
-		isDue := age >= f.BackupInterval || f.schemaVersion.Load() > newest.Table.Schema.Version || f.precedesExpiryHold(newest)
-		if !isDue && time.Since(checkTime) >= presenceCheckInterval {
-			isDue, checkTime = f.isBackupMissing(ctx, newest), time.Now()
-		}
-		if !isDue && time.Since(gapCheckTime) >= gapCheckInterval {
-			// The changes of an older gap could leave the retention before they are copied again.
-			gapAge := f.measureGapAge(ctx, newest.Table.Id)
-			isDue, gapCheckTime = gapAge > newest.Table.Schema.GetChangeRetention()/2, time.Now()
-			f.mayHaveGap.Store(gapAge > 0 && !isDue)
-		}
-		if !isDue {
-			continue
-		}
-		created, err := Create(ctx, f.cluster, f.tableName, f.store, f.Options)
-		if err == nil {
-			newest, lastTime = created.manifest, time.Now()
-			f.Monitor.Logger.Info("took a backup", "id", created.ID)
-		} else if ctx.Err() == nil {
-			f.Monitor.Logger.Error("a backup failed", "error", err)
-			clock.Sleep(ctx, backupRetryInterval)
-		}
-	}
-}
-
-// measureGapAge returns by how much the written segments are ahead of those that continue the newest backup, or zero after a failure.
-func (f *follower) measureGapAge(ctx context.Context, tableID uint64) time.Duration {
-	writtenTime := f.Monitor.GetWatermark()
-	newest, err := f.findNewestBackup(ctx, tableID) // A prune may have deleted the segments before another command's backup.
-	if newest == nil || err != nil {
-		return 0
-	}
-	tree, err := listSegments(ctx, f.store)
-	covered := tree.findCoverage(newest)
-	coveredTime := covered.cursor.GetWatermark()
-	if covered.last != nil {
-		coveredTime = max(coveredTime, covered.last.watermark)
-	}
-	if err != nil || !covered.hasGap || coveredTime >= writtenTime {
-		return 0
-	}
-	f.Monitor.Logger.Error("the location has lost a segment", "after", consumer.FormatTime(coveredTime))
-	return time.Duration(writtenTime-coveredTime) * time.Microsecond
-}
-
-// precedesExpiryHold reports whether newest lacks the times at which the current hold has stopped the TTL clocks.
-func (f *follower) precedesExpiryHold(newest *pb.BackupManifest) bool {
-	now := f.clusterTime.Load()
-	if now == nil || !newest.Table.Schema.HasTTL() {
-		return false
-	}
-	hold, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
-	return isHeld && newest.UnixMicroseconds < hold.Start
-}
-
-// isBackupMissing reports whether the location has lost newest and has no later backup of its
-// table, as after its volume was replaced. The segments alone restore nothing.
-func (f *follower) isBackupMissing(ctx context.Context, newest *pb.BackupManifest) bool {
-	manifests, err := listManifests(ctx, f.store, completeDirectory)
-	id, source := formatID(newest), formatSource(newest.ClusterId, f.tableName)
-	if err != nil || slices.ContainsFunc(manifests, func(stored storedManifest) bool { return stored.source == source && stored.id >= id }) {
-		return false
-	}
-	f.Monitor.Logger.Error("the location has lost the newest backup; taking another", "id", id)
-	return true
 }
 
 // recordDefinition follows the reading of a segment's changes, because grants and attributes

@@ -59,9 +59,7 @@ func readInventory(ctx context.Context, store objectstore.Store, ownListName str
 			continue
 		}
 		var content []byte
-		if isEarlierPruneMarker(object) {
-			err = checkEarlierPrune(object)
-		} else {
+		if object.SizeBytes != 1 { // An interrupted prune of release 0.3.0 left one byte.
 			content, err = readBytes(ctx, store, object)
 		}
 		if err != nil && rpc.GetCode(err) != rpc.CodeNotFound {
@@ -98,6 +96,13 @@ func readInventory(ctx context.Context, store objectstore.Store, ownListName str
 // getFinalName removes the dot that begins the base name of a temporary object. Digits
 // follow the final name.
 func getFinalName(name string) string { return strings.Replace(name, "/.", "/", 1) }
+
+func (i *inventory) removeCopies(copyNames []string) {
+	for _, name := range copyNames {
+		fileName, _, _ := backupfile.ParseCopyName(name)
+		i.copies[fileName] = slices.DeleteFunc(i.copies[fileName], func(stored storedCopy) bool { return stored.Name == name })
+	}
+}
 
 // findCopy returns the best copy of file, and the newest of equal ones.
 func (i *inventory) findCopy(file backupfile.File) (best storedCopy) {

@@ -21,6 +21,8 @@ import (
 
 const (
 	formatVersion = 3
+	// In singleCopyFormatVersion, which is only read, a file has one copy, with id 0.
+	singleCopyFormatVersion = 2
 	// These hold manifests by id: those of complete backups, and the claims of the others.
 	completeDirectory, runningDirectory = "backups/", "running/"
 	// stopMarkerPrefix and an id name an empty object, which records that the command of that claim has ended.
@@ -173,7 +175,7 @@ func listBackups(ctx context.Context, store objectstore.Store, includesSupersede
 	if err != nil {
 		return nil, err
 	}
-	readableTree := tree.selectReadable()
+	readableTree := tree.removeSegments(func(s *segment) bool { return s.IsArchived })
 	var backups []Info
 	newestIDs := map[string]string{}
 	for _, directory := range []string{completeDirectory, runningDirectory} {

@@ -59,7 +59,7 @@ func Prune(ctx context.Context, store objectstore.Store, keptCount int, isDryRun
 	}
 	if !isDryRun {
 		if err := p.verifyReplacements(ctx, plan); err != nil {
-			return Pruned{}, fmt.Errorf("nothing was deleted, because a kept backup cannot be restored; delete each damaged file and back up again: %w", err)
+			return Pruned{}, fmt.Errorf("nothing was deleted, because a kept backup cannot be restored; back up again, or delete backups/ID of the damaged one: %w", err)
 		}
 		if plan, err = p.deleteGarbage(ctx, plan); err != nil {
 			return Pruned{}, err

@@ -57,7 +57,7 @@ func planReplay(ctx context.Context, store objectstore.Store, selected *pb.Backu
 	case covered.hasGap:
 		return nil, nil, fmt.Errorf("objects of %s in %v are missing, so the latest instant cannot be restored; choose an earlier one from `regiondb backups list` with --at, or pass --backup %s",
 			segmentDirectory, store, formatID(selected))
-	case covered.last == nil:
+	case covered.last == nil || covered.last.endTime < covered.cursor.GetWatermark():
 		return selected, nil, nil
 	}
 	planned := &replay{store: store, after: covered.cursor.Clip(options.Keys)}
@@ -116,8 +116,6 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	switch _, _, isCovered := covered.getTimes(); {
 	case stepErr != nil && !requested.IsZero():
 		return stepErr
-	case covered.last.endTime < covered.cursor.GetWatermark():
-		return nil
 	case stepErr != nil:
 		// The watermark stands still during a step, so the latest state has every complete write.
 		r.end, r.path = header.Cursor, covered.listPath(math.MaxInt64)

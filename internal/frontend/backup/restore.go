@@ -18,7 +18,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -42,7 +41,7 @@ type RestoreOptions struct {
 	// MayKeepExpiredCells, with ShouldRemoveTTL and without At, restores a state that is otherwise
 	// refused because it could have cells that had expired in the source.
 	MayKeepExpiredCells bool
-	// ShouldGrant gives a created table the grants of the backup, except under a leader of a release up to 0.4.0.
+	// ShouldGrant gives a created table the grants of the backup.
 	ShouldGrant bool
 	// BeforeReplace, if set, is called just before rows of an existing table are replaced.
 	// backupTime is zero if it could be later than the timestamps of writes that the backup lacks.
@@ -291,7 +290,7 @@ func (j *restoreJob) restoreSnapshot(ctx context.Context, table *client.Table, t
 	if err := restoreRows(); err != nil || protection == nil {
 		return err
 	}
-	// This waits for every server, and a leader of a release up to 0.4.0 has created the table without it.
+	// The table has the attribute already. This waits until every server enforces it.
 	return table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: protection}})
 }
 
@@ -355,9 +354,6 @@ func (j *restoreJob) importParts(ctx context.Context, parts []*pb.SnapshotPart) 
 	files, copyIDs := backupfile.ListFiles(j.manifest.ClusterId, parts...), map[string]uint64{}
 	for _, file := range files {
 		copyIDs[file.ObjectName] = j.copies.findCopy(file).id
-		if copyIDs[file.ObjectName] != 0 && j.clusterVersion < clusterversion.V2 {
-			return errors.New("its format needs cluster version 2; run `regiondb upgrade finalize` first")
-		}
 	}
 	request := &pb.TransferRequest{
 		SourceClusterId: j.manifest.ClusterId,

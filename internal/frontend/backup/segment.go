@@ -105,15 +105,15 @@ func (t segmentTree) linkParents() {
 	}
 }
 
-// selectReadable returns a tree without the archived segments.
-func (t segmentTree) selectReadable() (readable segmentTree) {
+// removeSegments returns another tree.
+func (t segmentTree) removeSegments(isRemoved func(*segment) bool) (remaining segmentTree) {
 	for _, s := range t {
-		if !s.IsArchived {
-			readable = append(readable, new(*s))
+		if !isRemoved(s) {
+			remaining = append(remaining, new(*s))
 		}
 	}
-	readable.linkParents()
-	return readable
+	remaining.linkParents()
+	return remaining
 }
 
 // getCursor returns the cursor of the changes that a backup lacks, if its table had a change retention.

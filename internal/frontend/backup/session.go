@@ -55,6 +55,9 @@ type session struct {
 	// clusterVersion is that at which the snapshot was taken.
 	clusterVersion clusterversion.Version
 
+	// isIntact has a bool for the name of each copy that the session has written or verified.
+	isIntact sync.Map
+
 	mutex   sync.Mutex
 	servers []*pb.Server
 	// These count transfers by server id.
@@ -134,7 +137,7 @@ func (s *session) renewSnapshot(ctx context.Context, firstPartIndex *uint32) (*p
 func (s *session) getConcurrency() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	concurrency := transfersPerServer * len(s.servers)
+	concurrency := transfersPerServer * max(len(s.servers), 1)
 	if s.options.BytesPerSecond != 0 {
 		concurrency = min(concurrency, max(int(s.options.BytesPerSecond/minTransferBytesPerSecond), 1))
 	}

@@ -8,16 +8,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
-	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 // faultyStore calls beforeCall before each operation, and fails with its error.
@@ -125,7 +122,7 @@ func TestPruneKeepsAnOlderBackupIfAFileOfTheNewestHasAFlippedBit(t *testing.T) {
 		}
 		f.writeRows(0, 1, 10)
 		f.createBackup()
-		f.createBackup() // It reuses the damaged file.
+		f.createBackup() // It shares the file that is damaged next.
 		for _, object := range f.listObjects(backupfile.Directory) {
 			if isEarlier[object.Name] {
 				continue
@@ -208,25 +205,6 @@ func TestEveryStorageOperationSurvivesAnOutageAndNoObjectIsRewritten(t *testing.
 		for name, writeCount := range writeCounts {
 			require.Equal(f, 1, writeCount, name)
 		}
-	})
-}
-
-func TestBackupHasTheFormatOfTheClusterVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 3, CoordinatorCount: 1, ClusterVersion: clusterversion.V1})
-		connection := cluster.OpenClient()
-		f := fixture{t, cluster, connection, connection.Table(sourceName), objectstore.Directory(t.TempDir())}
-		f.createSource()
-		manifest, err := selectBackup(f.Context(), f.store, f.createBackup().ID, sourceName)
-		require.NoError(t, err)
-		require.EqualValues(t, 2, manifest.FormatVersion)
-		for _, file := range listFiles(manifest) {
-			require.FileExists(t, filepath.Join(f.store.String(), file.ObjectName))
-		}
-
-		upgraded := startCluster(t, f.store)
-		require.Equal(t, f.scanRows(sourceName), upgraded.restoreRows(sourceName, RestoreOptions{}))
-		f.requireRestoreFailure("copy", RestoreOptions{ID: upgraded.createBackup().ID}, "needs cluster version 2")
 	})
 }
 

@@ -42,7 +42,7 @@ func (s *session) runTransfer(ctx context.Context, newRequest func() *pb.Transfe
 		}
 		server := s.acquireServer(isPreferred, failureCounts)
 		defer s.releaseServer(server)
-		attempt = &transfer{session: s, serverID: server.Id, isExport: request.GetExportFile() != nil}
+		attempt = &transfer{session: s, serverID: server.Id, hasBoundedSteps: request.GetImportParts() == nil}
 		err = extension.CallServer(s.cluster, ctx, server.ClientAddress, func(ctx context.Context, connection *rpc.Client) error {
 			attempt.ctx, attempt.connection = ctx, connection
 			if err := attempt.callServer(rpc.MethodBeginTransfer, payload); err != nil {
@@ -84,14 +84,14 @@ func (s *session) releaseServer(server *pb.Server) {
 
 // transfer is one attempt on one server.
 type transfer struct {
-	session     *session
-	serverID    uint64
-	isExport    bool
-	ctx         context.Context
-	connection  *rpc.Client
-	reply       pb.TransferReply
-	step        []byte
-	copiedBytes int64
+	session         *session
+	serverID        uint64
+	hasBoundedSteps bool
+	ctx             context.Context
+	connection      *rpc.Client
+	reply           pb.TransferReply
+	step            []byte
+	copiedBytes     int64
 }
 
 func (t *transfer) isComplete() bool { return t.reply.TransferId == 0 }
@@ -124,7 +124,7 @@ func (t *transfer) isStalled(duration time.Duration) bool {
 	defer t.session.mutex.Unlock()
 	isDemoted := slices.ContainsFunc(t.session.servers, func(server *pb.Server) bool { return server.Id == t.serverID && server.IsDemoted() })
 	hasAlternative := slices.ContainsFunc(t.session.servers, func(server *pb.Server) bool { return !server.IsDemoted() && server.State == pb.Server_STATE_ACTIVE })
-	return t.isExport && duration >= exportStepTimeout || isDemoted && hasAlternative && duration >= demotedStepTimeout
+	return t.hasBoundedSteps && duration >= exportStepTimeout || isDemoted && hasAlternative && duration >= demotedStepTimeout
 }
 
 // sendStep lets the server take the step that it announced. input is nil, or has its data.

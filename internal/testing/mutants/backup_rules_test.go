@@ -64,6 +64,11 @@ var backupMutants = []mutant{
 		"frontend/backup", "FileOfTheNewestHasAFlippedBit",
 	},
 	{
+		"a backup reuses no damaged copy",
+		"frontend/backup/verify.go", "s.isIntact.Store(stored.ObjectName, err == nil)", "s.isIntact.Store(stored.ObjectName, true)",
+		"frontend/backup", "BackupReplacesADamagedFile",
+	},
+	{
 		"an upload has a checksum",
 		"protocol/objectstore/bucket.go", "SendContentMd5: true", "SendContentMd5: false",
 		"protocol/objectstore", "DamagedUpload",
