@@ -22,9 +22,7 @@ func callLookup[Request, Response proto.Message](ctx context.Context, c *Client,
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	err = c.router.callAnyServer(ctx, 2*lookupAttemptTimeout, func(ctx context.Context, connection *rpc.Client) (err error) {
-		if err = c.router.checkServerCluster(ctx, connection); err == nil {
-			response, err = procedure.Call(ctx, connection, request)
-		}
+		response, err = procedure.Call(ctx, connection, request)
 		return err
 	})
 	return response, err
@@ -47,9 +45,6 @@ func (c *Client) requestChange(ctx context.Context, request *pb.AdminRequest) (r
 	var write writeState
 	var shortageErr error
 	err = c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
-		if err := runAttempt(ctx, 2*adminProbeTimeout, connection, c.router.checkServerCluster); err != nil {
-			return err
-		}
 		err := callWhileResponsive(ctx, func(ctx context.Context) (err error) {
 			if response, err = clientrpc.Admin.Call(ctx, connection, request); err == nil && response.StartRevision != 0 {
 				request.StartRevision = &response.StartRevision

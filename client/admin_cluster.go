@@ -11,7 +11,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/health"
-	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -130,7 +129,7 @@ type CoordinatorStatus struct {
 	Reachable bool   `json:"reachable"`
 	// Joining is set while it runs and has no vote in the metastore.
 	Joining bool `json:"joining"`
-	// Version is the release, such as "0.4.0", or empty if it is unknown.
+	// Version is the release, such as "0.6.0", or empty if it is unknown.
 	Version string `json:"version"`
 }
 
@@ -181,7 +180,6 @@ func (c *Client) fetchStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	if err != nil {
 		return nil, fmt.Errorf("get status: %w", err)
 	}
-	noderpc.CompleteV1Status(ctx, c.router.pool, response.Status)
 	return response.Status, nil
 }
 

@@ -115,11 +115,7 @@ func (c *Client) CreateTable(ctx context.Context, spec TableSpec) error {
 		return fmt.Errorf("create table %q: %w", spec.Name, err)
 	}
 	create := &pb.CreateTable{Families: families, SplitKeys: spec.SplitKeys, Attributes: spec.Attributes, ChangeRetentionMicroseconds: spec.ChangeRetention.Microseconds()}
-	table := c.Table(spec.Name)
-	if err := table.applyChange(ctx, "create", &pb.AdminRequest{Operation: &pb.AdminRequest_CreateTable{CreateTable: create}}); err != nil {
-		return err
-	}
-	return table.confirmChangeRetention(ctx, spec.ChangeRetention)
+	return c.Table(spec.Name).applyChange(ctx, "create", &pb.AdminRequest{Operation: &pb.AdminRequest_CreateTable{CreateTable: create}})
 }
 
 // Alter changes the table's families and attributes. For a change that is derived from the
@@ -160,15 +156,10 @@ func (t *Table) alterExpected(ctx context.Context, change TableChange, expected 
 		SetFamilies: families, ReplacesMinVersions: true, DropFamilies: change.DropFamilies,
 		SetAttributes: change.SetAttributes, ExpectedFamilies: change.ExpectedFamilies, WriterToken: t.writerToken, ExpectedDefinition: expected,
 	}
-	var retention time.Duration
 	if change.ChangeRetention != nil {
-		retention = *change.ChangeRetention
-		alter.ChangeRetentionMicroseconds = new(retention.Microseconds())
+		alter.ChangeRetentionMicroseconds = new(change.ChangeRetention.Microseconds())
 	}
-	if err := t.applyChange(ctx, "alter", &pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}}); err != nil {
-		return err
-	}
-	return t.confirmChangeRetention(ctx, retention)
+	return t.applyChange(ctx, "alter", &pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 }
 
 // Drop deletes the table and frees its name. Its files stay for a day, in which

@@ -14,7 +14,7 @@ import (
 func (c *Client) FinalizeUpgrade(ctx context.Context) error {
 	request := &pb.AdminRequest{Operation: &pb.AdminRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}}
 	if _, err := c.requestChange(ctx, request); err != nil {
-		return fmt.Errorf("finalize the upgrade: %w", explainV1Refusal(err))
+		return fmt.Errorf("finalize the upgrade: %w", err)
 	}
 	// A leader of an earlier release reports success at its own newest version.
 	status, err := c.GetStatus(ctx)

@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"strings"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -25,7 +23,7 @@ type AggregateOptions struct {
 	GroupPrefixLength int
 	// GroupPeriod is "hour", "day" or "month", and also groups by the first digits after the
 	// prefix, which must be a Unix time of 10, 13, 16 or 19 digits. A group's Prefix is then
-	// the key up to that time. Servers of release 0.3.0 refuse it.
+	// the key up to that time.
 	GroupPeriod string
 	// TimeZone is the IANA zone of GroupPeriod's calendar. The default is UTC.
 	TimeZone string
@@ -84,9 +82,6 @@ func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOpti
 			}
 			return convertErr == nil && yield(result, nil)
 		})
-		if err != nil && options.GroupPeriod != "" && strings.Contains(err.Error(), "value encoding") {
-			err = fmt.Errorf("a server of release 0.3.0 cannot group by time; upgrade it: %w", err)
-		}
 		if err := cmp.Or(err, convertErr); err != nil {
 			yield(Group{}, t.wrapError("aggregate from", keys.Start, err))
 		}

@@ -104,16 +104,3 @@ func validateChangeRetention(retention *time.Duration) error {
 	}
 	return nil
 }
-
-// confirmChangeRetention detects a coordinator of an earlier release, which ignores the setting.
-func (t *Table) confirmChangeRetention(ctx context.Context, retention time.Duration) error {
-	if retention == 0 {
-		return nil
-	}
-	// The rest of the request has applied, so every error matches ErrOutcomeUnknown.
-	info, err := t.Describe(ctx)
-	if err == nil && info.ChangeRetention == 0 {
-		err = fmt.Errorf("table %q has no change retention: the cluster ignored changeRetention=%v; upgrade it, and alter the table: %w", t.name, retention, ErrInvalid)
-	}
-	return (&writeState{mayHaveApplied: true}).markOutcome(err)
-}

@@ -1,14 +1,12 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // clusterNetwork ties a client to the first cluster that answers it. A server of another
@@ -45,26 +43,6 @@ func (n *clusterNetwork) ObserveNode(node rpc.Node, maxAge time.Duration) {
 func (n *clusterNetwork) adoptCluster(clusterID uint64) error {
 	n.clusterID.CompareAndSwap(0, clusterID)
 	return clientrpc.CheckClusterID(n.clusterID.Load(), clusterID)
-}
-
-// checkServerCluster precedes a request without a cluster id. A server of a release up to
-// 0.4.0 does not identify itself, but refuses a load of another cluster's routes.
-func (r *router) checkServerCluster(ctx context.Context, connection *rpc.Client) error {
-	clusterID := r.network.GetClusterID()
-	if clusterID == 0 || connection.GetNode() != nil {
-		return nil
-	}
-	// The reply to a probe follows the identification.
-	if err := probeServer(ctx, connection, adminProbeTimeout); rpc.GetFailure(err) != rpc.FailureNone {
-		return err
-	} else if connection.GetNode() != nil {
-		return nil
-	}
-	_, err := clientrpc.LoadRoutes.Call(ctx, connection, &pb.LoadRoutesRequest{Table: clientrpc.SystemTableName, ClusterId: clusterID})
-	if rpc.GetFailure(err) != rpc.FailureNone || clientrpc.IsClusterIDError(err) {
-		return err
-	}
-	return nil
 }
 
 // selectCause returns the error to report for two consecutive attempts. The refusal of

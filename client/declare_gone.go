@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -43,7 +42,6 @@ func (c *Client) GetStatusOrOutage(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, fmt.Errorf("get status: %w", err)
 	}
-	noderpc.CompleteV1Status(ctx, c.router.pool, status)
 	return decodeStatus(status), nil
 }
 

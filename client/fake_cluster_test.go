@@ -42,9 +42,6 @@ type fakeCluster struct {
 	services      map[uint64]*catalog.Service
 	probeCount    atomic.Int64
 
-	synchronizationCount atomic.Int64
-	lacksCoordinators    atomic.Bool
-
 	mutex    sync.Mutex
 	tableID  uint64
 	values   map[string][]byte
@@ -88,13 +85,15 @@ func (c *fakeCluster) openTable(host string, config Config) *Table {
 func (c *fakeCluster) startServer(serverID uint64) {
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
 	config := catalog.ServiceConfig{Replica: c.replica, ClusterID: c.clusterID, IsFollowing: func() bool { return c.probeCount.Add(1) > 0 }}
-	config.Synchronize = c.synchronizeCatalog
 	if c.cutOffServers[serverID] {
 		config.Replica, config.IsFollowing = catalog.NewReplica(), func() bool { return false }
 		require.NoError(c.t, config.Replica.Apply(c.replica.GetSnapshot().GetDeltaSince(0)))
 	}
 	c.services[serverID] = catalog.NewService(config)
 	c.services[serverID].Register(server)
+	server.SetNodeSource(func() rpc.Node {
+		return rpc.Node{ClusterID: config.ClusterID, Kind: rpc.KindServer, Name: fmt.Sprint("server-", serverID)}
+	})
 	server.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
 	for _, method := range []rpc.Method{rpc.MethodGet, rpc.MethodScan, rpc.MethodCompactScan, rpc.MethodMutate, rpc.MethodDeleteRange} {
 		server.HandleAsync(method, func(_ context.Context, payload []byte) ([]byte, error) {

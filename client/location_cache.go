@@ -6,7 +6,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -16,12 +15,8 @@ import (
 type locationCache struct {
 	// clusterID is 0 until the first load.
 	clusterID uint64
-	// clusterVersion is the highest that a server has reported, or 0.
-	clusterVersion clusterversion.Version
-	tables         map[string]cachedTable
-	servers        map[uint64]cachedServer
-	// ttlLookups has the last lookup for each table name.
-	ttlLookups map[string]*ttlLookup
+	tables    map[string]cachedTable
+	servers   map[uint64]cachedServer
 	// serversVersion is a catalog version all of whose changes are in servers.
 	serversVersion int64
 	// replaced is closed when the client has a newer state.
@@ -123,5 +118,5 @@ func (c *locationCache) updateServers(update *pb.RouteUpdate, isComplete bool, p
 	if isComplete && !update.HasServerDelta {
 		maps.DeleteFunc(servers, func(_ uint64, server cachedServer) bool { return server.version < update.Version })
 	}
-	c.servers, c.clusterVersion = servers, max(c.clusterVersion, clusterversion.Version(update.ClusterVersion))
+	c.servers = servers
 }

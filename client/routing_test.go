@@ -115,7 +115,7 @@ func TestClientRefusesClusterThatWasCreatedAgain(t *testing.T) {
 		cluster.createTable([]string{"b"})
 
 		_, err := table.Mutate(t.Context(), newSet("a", "misplaced"))
-		require.ErrorContains(t, err, "clusterID=1, the server has 2")
+		require.ErrorContains(t, err, "of cluster 2, expected cluster 1")
 		_, err = table.client.Table("other").Get(t.Context(), []byte("a"), nil)
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.ErrorIs(t, table.Purge(t.Context()), ErrUnavailable)

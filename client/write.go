@@ -24,11 +24,7 @@ type Result struct {
 // durable on three machines.
 func (t *Table) Mutate(ctx context.Context, mutation *Mutation) (Result, error) {
 	request := clientrpc.MutateRequest{Target: clientrpc.Target{Key: mutation.key}, Mutation: mutation.mutation}
-	err := request.Validate()
-	if err == nil {
-		t.checkExpiry(ctx, []*Mutation{mutation}, func(_ int, checkErr error) { err = checkErr })
-	}
-	if err != nil {
+	if err := request.Validate(); err != nil {
 		return Result{}, t.wrapError("mutate row", mutation.key, err)
 	}
 	write := mutation.newWriteState()
@@ -81,11 +77,6 @@ func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]Batch
 			entries[index].finishEntry(nil, err)
 		}
 	}
-	t.checkExpiry(ctx, mutations, func(index int, err error) {
-		if !entries[index].isDone {
-			entries[index].finishEntry(nil, err)
-		}
-	})
 	t.sendBatch(ctx, rpc.MethodMutateBatch, entries, math.MaxInt, func(payload []byte, index int, target clientrpc.Target) []byte {
 		request := clientrpc.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation, WriterToken: t.writerToken}
 		request.Mutation.ResendVersion = writes[index].resendCheck.getVersion()

@@ -1,6 +1,6 @@
 # B23: a server of 0.3.0 acknowledges an expired cell
 
-Status: open. The client now refuses such a cell itself, but only if it knows the TTL and the time.
+Status: fixed. [No server of 0.3.0 runs beside 0.6.0](one-earlier-release.md), and every later server refuses the cell itself. The client's check, which the rest of this entry describes, is deleted with its tests.
 
 - **Found by:** independent model tester, upgrade.
 - **Symptom:** During an upgrade from 0.3.0, `put` with a timestamp in milliseconds succeeded, and no read returned the cell.

@@ -1,6 +1,6 @@
 # H142: the second upgrade after a rollback counts as journal damage
 
-Status: open. `TestFileThatAnEarlierReleaseRemovedNeedsNoAcceptedLoss` is expected to fail.
+Status: limit. No node of 0.6.0 can go back to 0.4.0, so [only stored data](one-earlier-release.md) has such sentinels: that of a server that went back from 0.5.0 and was not started with it again. `TestFileThatAnEarlierReleaseRemovedMakesTheLogAwaitItsThirdCopy` asserts the wait.
 
 - **Found by:** an independent model tester, power losses between upgrades and rollbacks.
 - **Symptom:** Three servers went back to release 0.4.0 and were later killed. Two started on this release, with intact disks, and a plain `declare-gone` of the third was refused. Two new disks cause the same wait. It passed without the first upgrade, and when the second was rolling or followed a SIGTERM.

@@ -18,7 +18,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -206,7 +205,7 @@ func (a *admin) maintainRegions(ctx context.Context, request *pb.AdminRequest, m
 	if maintain != nil && maintain.Key != nil {
 		listRoutes = selectRoutes(table.Id, maintain.Key)
 	}
-	if !maintain.GetCompact() || maintain.GetRepairClock() || a.tracker.getClusterVersion() < clusterversion.V2 {
+	if !maintain.GetCompact() || maintain.GetRepairClock() {
 		return a.callOwners(ctx, table.Id, listRoutes, &pb.MaintainRegionsRequest{Compact: maintain.GetCompact(), RepairClock: maintain.GetRepairClock()})
 	}
 	return a.compactRegions(ctx, request, table.Id, false, listRoutes)

@@ -83,7 +83,6 @@ func (f *fixture) requireNoMoveOfEmptiedRegions() {
 func TestBalancerMovesNoRegionForAMergeAfterADeclaration(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 6, func(t *testing.T, f *fixture) {
 		const retention = 4 * time.Minute
-		f.FinalizeUpgrade()
 		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(retention)}))
 		for index := range 6 { // Each region has another last record.
 			time.Sleep(time.Second)

@@ -11,9 +11,6 @@ import (
 const maxClientLimitCount, maxClientNameBytes = 1000, 256
 
 func (a *admin) setClientLimit(ctx context.Context, request *pb.AdminRequest, limit *pb.ClientLimit) error {
-	if err := a.requireV2("a client's limit"); err != nil {
-		return err
-	}
 	limits := a.tracker.getCatalog().GetSettings().GetClientLimits()
 	switch name := limit.GetName(); {
 	case name == "" || len(name) > maxClientNameBytes:

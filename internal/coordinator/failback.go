@@ -27,7 +27,7 @@ const (
 
 // listDisplacedRegions returns the regions that are to return to server, which may be down.
 func (c clusterView) listDisplacedRegions(server *pb.Server) (regions []metastore.Region) {
-	if server.State != pb.Server_STATE_ACTIVE || server.DiskState == pb.DiskState_DISK_STATE_FULL || c.hasUnreliablePreferenceV1(server) {
+	if server.State != pb.Server_STATE_ACTIVE || server.DiskState == pb.DiskState_DISK_STATE_FULL {
 		return nil
 	}
 	for _, regionID := range slices.Sorted(maps.Keys(c.displacedRegions[server.Id])) {

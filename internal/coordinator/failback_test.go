@@ -14,7 +14,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -42,27 +41,23 @@ func (f *fixture) listReplicaSets() (sets [][]uint64) {
 }
 
 func TestRollingRestartKeepsOwnersAndReplicaSets(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			const serverCount, meanCount = 12, 24
-			options := memcluster.Options{ServerCount: serverCount, Racks: []string{"a", "b", "c"}, ClusterVersion: version}
-			runCluster(t, options, serverCount*meanCount, func(t *testing.T, f *fixture) {
-				f.writeFilesAndLog()
-				expectedOwners, expectedSets := f.listOwners(), f.listReplicaSets()
-				for _, name := range slices.Sorted(maps.Keys(f.Disks))[:4] {
-					require.NoError(t, f.StopServer(name))
-					f.writeRows("without " + name)
-					require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(f.countRegionsByServer()))), meanCount*3/2)
-					f.StartServer(name)
-					require.ErrorContains(t, f.client.CheckStop(t.Context(), "server-9"), " regions have yet to return to "+name)
-					require.Less(t, f.waitForOwners(expectedOwners), 3*time.Second)
-					require.NoError(t, f.client.WaitUntilStoppable(t.Context(), "server-9"))
-				}
-				f.requireRows()
-				require.Equal(t, expectedSets, f.listReplicaSets())
-			})
-		})
-	}
+	const serverCount, meanCount = 12, 24
+	options := memcluster.Options{ServerCount: serverCount, Racks: []string{"a", "b", "c"}}
+	runCluster(t, options, serverCount*meanCount, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		expectedOwners, expectedSets := f.listOwners(), f.listReplicaSets()
+		for _, name := range slices.Sorted(maps.Keys(f.Disks))[:4] {
+			require.NoError(t, f.StopServer(name))
+			f.writeRows("without " + name)
+			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(f.countRegionsByServer()))), meanCount*3/2)
+			f.StartServer(name)
+			require.ErrorContains(t, f.client.CheckStop(t.Context(), "server-9"), " regions have yet to return to "+name)
+			require.Less(t, f.waitForOwners(expectedOwners), 3*time.Second)
+			require.NoError(t, f.client.WaitUntilStoppable(t.Context(), "server-9"))
+		}
+		f.requireRows()
+		require.Equal(t, expectedSets, f.listReplicaSets())
+	})
 }
 
 func TestNothingMovesWhileARackIsExpectedBack(t *testing.T) {

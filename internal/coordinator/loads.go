@@ -57,7 +57,7 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 			candidate.RateChange = sample.rateChange
 		}
 	}
-	return planning.NewPlanner(m.tracker.getClusterVersion(), servers, candidates)
+	return planning.NewPlanner(servers, candidates)
 }
 
 // newCreationPlanner is newPlanner for the regions of a new table. If no server is

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -135,7 +134,7 @@ func (r *statusReporter) addLogCounts(status *pb.ClusterStatus, samples map[uint
 			if sample := samples[incarnation]; sample != nil {
 				report := sample.report
 				health.underReplicatedCount, health.rackViolationCount = int(report.UnderReplicatedSegmentCount), int(report.RackViolationSegmentCount)
-				health.membershipDigest = cmp.Or(report.MembershipDigest, digest)
+				health.membershipDigest = report.MembershipDigest
 			} else if c.liveIncarnations[incarnation] == nil && len(c.regionsByLog[incarnation]) == 0 {
 				continue
 			}

@@ -27,7 +27,7 @@ func TestAdvertisedAddressBelongsToOneLiveServer(t *testing.T) {
 
 		f.KillServer("server-1")
 		f.StartServer("added")
-		// A server of an earlier release does not check.
+		// Two servers that register at the same time both pass the check.
 		require.NoError(t, metastore.NewStore(f.Metastore).UpdateServer(t.Context(), f.findServerRecord("server-2").Id, func(record *pb.Server) error {
 			record.ClientAddress = takenAddress
 			return nil

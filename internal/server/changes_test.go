@@ -14,7 +14,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -300,10 +299,7 @@ func TestChangeFilesStayFewAndOutliveTheirFirstServers(t *testing.T) {
 }
 
 func TestTableWithoutRetentionKeepsNoChanges(t *testing.T) {
-	runCluster(t, memcluster.Options{ClusterVersion: clusterversion.V1}, func(t *testing.T, f *fixture) {
-		err := f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)})
-		require.ErrorContains(t, err, "upgrade finalize")
-		f.FinalizeUpgrade()
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		require.ErrorIs(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(-time.Hour)}), client.ErrInvalid)
 		f.putRows(3, "v")
 		require.NoError(t, f.table.Flush(t.Context()))

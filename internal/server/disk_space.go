@@ -10,7 +10,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
@@ -79,11 +78,10 @@ func describeSpaceShortage(servers []*pb.Server) string {
 	return fmt.Sprintf("the disk is full on %s, and %s", fullServer.Name, cause)
 }
 
-// getFreeBytes is no limit for a full disk, because new files then go to others. At cluster
-// version 1 it is none either: the leader may not know to split a region that reaches it.
+// getFreeBytes is no limit for a full disk, because new files then go to others.
 func (s *Server) getFreeBytes() (freeBytes int64, isLimit bool) {
 	space := s.files.GetSpace()
-	return space.FreeBytes, space.CapacityBytes > 0 && s.files.GetDiskState() != pb.DiskState_DISK_STATE_FULL && s.GetClusterVersion() >= clusterversion.V2
+	return space.FreeBytes, space.CapacityBytes > 0 && s.files.GetDiskState() != pb.DiskState_DISK_STATE_FULL
 }
 
 // publishDiskState keeps the disk's state in the server's record, from which every node
@@ -91,12 +89,7 @@ func (s *Server) getFreeBytes() (freeBytes int64, isLimit bool) {
 func (s *Server) publishDiskState(ctx context.Context) {
 	for {
 		changed := s.changed.WatchNext()
-		// A reserve that placement does not know of would refuse the same copies in every round.
-		s.files.SetReserveIgnored(s.GetClusterVersion() < clusterversion.V2)
 		state, record := s.files.GetDiskState(), s.GetCatalog().GetServer(s.serverID)
-		if s.GetClusterVersion() < clusterversion.V2 {
-			state = record.GetDiskState()
-		}
 		hasFailedDisk := s.diskProbe.GetImpairment() != ""
 		if record.GetProcessId() == s.processID && (record.GetDiskState() != state || record.GetHasFailedDisk() != hasFailedDisk) {
 			err := s.metastore.UpdateServer(ctx, s.serverID, func(stored *pb.Server) error {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -40,25 +39,6 @@ func TestWritesAreRefusedWhileOnlyOneOfTwoRacksHasSpace(t *testing.T) {
 		require.NoError(t, f.Disks["server-4"].RemoveFile("/filler"))
 		time.Sleep(5 * time.Second)
 		f.mutateRow(newPut("accepted", "value"))
-	})
-}
-
-func TestRepairUsesTheReserveBeforeTheFinalization(t *testing.T) {
-	runCluster(t, memcluster.Options{ClusterVersion: clusterversion.V1}, func(t *testing.T, f *fixture) {
-		f.putRows(2, "value")
-		require.NoError(t, f.table.Flush(t.Context()))
-		var holder, other string
-		for _, name := range f.listServerNames() {
-			if names, _ := f.Disks[name].ListDirectory(memcluster.DataDirectory + "/files"); len(names) == 0 {
-				other = name
-			} else if name != f.findOwner("row000") {
-				holder = name
-			}
-		}
-		f.fillDisk(other)
-		f.KillServer(holder)
-		time.Sleep(2 * time.Minute)
-		require.Zero(t, f.getStatus().UnderReplicatedCount)
 	})
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
@@ -235,24 +234,6 @@ func TestReadsSucceedWhenEveryGrantArrivesExpired(t *testing.T) {
 		require.Zero(t, f.Servers[owner].GetRemainingLease())
 		require.Equal(t, rpc.CodeOK, rpc.GetCode(f.callMethod(f.connectToServer(owner), rpc.MethodGet, encodeGet(f.newTarget("r")))))
 		require.Less(t, time.Since(start), delay+maxRequestDuration)
-	})
-}
-
-func TestFinalizationChangesTheLeaseRuleOfRunningIncarnations(t *testing.T) {
-	runCluster(t, memcluster.Options{ClusterVersion: clusterversion.V1}, func(t *testing.T, f *fixture) {
-		f.requirePromptRequests(2*time.Second, 10*time.Millisecond)
-		expectedIncarnations := f.listIncarnations()
-		requireRule := func(expectedRule pb.LeaseRule) {
-			for _, incarnation := range expectedIncarnations {
-				require.Equal(t, expectedRule, f.getIncarnation(incarnation).LeaseRule)
-			}
-		}
-		requireRule(pb.LeaseRule_LEASE_RULE_COORDINATORS)
-		f.FinalizeUpgrade()
-		f.requirePromptRequests(2*time.Second, 10*time.Millisecond)
-		requireRule(pb.LeaseRule_LEASE_RULE_LOG_REPLICAS)
-		require.Equal(t, expectedIncarnations, f.listIncarnations())
-		f.requireNoExpiryDuringTheLease(f.findOwner("r"))
 	})
 }
 

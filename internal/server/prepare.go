@@ -26,8 +26,7 @@ type preparedRegion struct {
 	loaded chan struct{}
 }
 
-// isMoveOf reports whether the announced move is the one that stored route. A recovery by
-// release 0.4.0 keeps the move id in the routes of later epochs.
+// isMoveOf reports whether the announced move is the one that stored route.
 func (p *preparedRegion) isMoveOf(route *pb.Route) bool {
 	moved := p.movedRoute
 	return moved.GetMoveId() != 0 && moved.MoveId == route.MoveId && moved.Epoch == route.Epoch && moved.Incarnation == route.Incarnation
@@ -58,10 +57,6 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 	stored = slices.DeleteFunc(stored, func(candidate metastore.Region) bool {
 		return candidate.Route == nil || candidate.Route.Incarnation == n.id
 	})
-	// An owner of release 0.3.0 sends no manifest, and warms one region at a time.
-	if request.WarmOnly && len(stored) > 0 {
-		return &pb.Empty{}, s.standbys.WarmRegion(ctx, stored[0].Route, stored[0].Manifest)
-	}
 	for _, prepared := range n.prepareRecoveredRegions(stored) {
 		<-prepared.loaded
 	}

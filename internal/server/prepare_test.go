@@ -13,7 +13,6 @@ func TestAnnouncedManifestBelongsToOneEpochAndIncarnation(t *testing.T) {
 	n := &incarnation{id: 10, prepared: map[uint64]*preparedRegion{1: {movedRoute: announced, manifest: &pb.Manifest{}}}}
 	_, isFound := n.findMovedRegion(announced)
 	require.True(t, isFound)
-	// A recovery by release 0.4.0 keeps the move id.
 	for _, recovered := range []*pb.Route{{RegionId: 1, MoveId: 7, Epoch: 4, Incarnation: 10}, {RegionId: 1, MoveId: 7, Epoch: 2, Incarnation: 11}} {
 		_, isFound = n.findMovedRegion(recovered)
 		require.False(t, isFound, "route=%v", recovered)

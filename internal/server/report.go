@@ -51,7 +51,6 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	}
 	report.MembershipDigest, report.RackViolationSegmentCount = membershipDigest, uint64(n.log.CountRackViolations())
 	report.IsLeaseLapsed, report.IsReadOnly = n.lease.HasLapsed(), !n.log.GetHealth().IsWritable || checkSpace(s.directory.ListServers()) != nil
-	n.partRepairer.addV1Count(report)
 	report.RelayedAddresses = s.peerNetwork.ListAddresses(overlay.StateRelayed)
 	report.UnreachableAddresses = s.peerNetwork.ListAddresses(overlay.StateUnreachable)
 	if len(request.Regions) == 0 {

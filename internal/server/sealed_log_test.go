@@ -16,7 +16,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/server"
@@ -100,19 +99,14 @@ func TestSuspicionWithoutAFenceSealsNothing(t *testing.T) {
 	})
 }
 
-// A leader of release 0.3.0 may seal a log and then never fence its owner.
 func TestOwnerOfASealedLogTakesANewIncarnation(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
-		for _, sealsOwnReplica := range []bool{false, true} {
-			t.Run(fmt.Sprintf("version=%d sealsOwnReplica=%t", version, sealsOwnReplica), func(t *testing.T) {
-				checkOwnerOfSealedLog(t, version, sealsOwnReplica)
-			})
-		}
+	for _, sealsOwnReplica := range []bool{false, true} {
+		t.Run(fmt.Sprintf("sealsOwnReplica=%t", sealsOwnReplica), func(t *testing.T) { checkOwnerOfSealedLog(t, sealsOwnReplica) })
 	}
 }
 
-func checkOwnerOfSealedLog(t *testing.T, version clusterversion.Version, sealsOwnReplica bool) {
-	runCluster(t, memcluster.Options{ClusterVersion: version}, func(t *testing.T, f *fixture) {
+func checkOwnerOfSealedLog(t *testing.T, sealsOwnReplica bool) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "old"))
 		owner := f.findServerRecord(f.findOwner("r"))
 		pool := rpc.NewPool(f.Fabric.GetHost(coordinatorNames[0]))

@@ -82,7 +82,7 @@ func (s *Server) selectSuccessor(owned *ownedRegion) uint64 {
 			candidates = append(candidates, server)
 		}
 	}
-	return placement.SelectSuccessor(s.GetClusterVersion(), owned.route.RegionId, snapshot.GetServer(s.serverID), candidates)
+	return placement.SelectSuccessor(owned.route.RegionId, snapshot.GetServer(s.serverID), candidates)
 }
 
 // reconcileFeed starts a new feed if the successor has changed or the feed has stopped.

@@ -183,7 +183,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, joinWarningInterval)
-		clusterID, version, err := s.metastore.InitializeClusterFunc(attemptContext, s.selectInitialVersion)
+		clusterID, version, err := s.metastore.InitializeCluster(attemptContext, clusterversion.Latest)
 		cancel()
 		s.version.Raise(version)
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {

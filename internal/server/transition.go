@@ -15,7 +15,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -65,10 +64,8 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 		route := deriveRoute(o.route, o.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
 		route.ServerId, route.Incarnation = target.Id, target.Incarnation
 		manifests[0].ReplicaServerIds = placement.SetPreferredOwner(manifests[0].ReplicaServerIds, preferredOwnerID)
-		if s.GetClusterVersion() >= clusterversion.V2 {
-			route.MoveId = rand.Uint64() | 1 // Zero means none.
-			o.owner.announceMove(target, route, manifests[0])
-		}
+		route.MoveId = rand.Uint64() | 1 // Zero means none.
+		o.owner.announceMove(target, route, manifests[0])
 		return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
 	})
 }

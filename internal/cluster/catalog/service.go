@@ -174,8 +174,8 @@ func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeo
 		snapshot := s.config.Replica.GetSnapshot()
 		if snapshot.HasFailureSince(sinceVersion) && s.orphans.isFullyAssigned(snapshot) {
 			// No request waits for the report of a clean stop, and all replies at once would delay
-			// the clients' requests. A server of release 0.3.0 does not stay to redirect.
-			if !hasWaited || snapshot.failoverVersion > sinceVersion || clusterversion.Get(snapshot.settings) < clusterversion.V2 {
+			// the clients' requests.
+			if !hasWaited || snapshot.failoverVersion > sinceVersion {
 				return snapshot
 			}
 			if batchTimeout == nil {

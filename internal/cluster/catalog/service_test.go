@@ -15,7 +15,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -116,13 +115,11 @@ func TestPollEndsOnlyWithDepartureOrTimeout(t *testing.T) {
 
 func TestWaitingPollsReportACleanStopAtDifferentTimes(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		version  clusterversion.Version
 		cause    pb.RouteCause
 		isSpread bool
 	}{
-		"clean stop":              {clusterversion.V2, pb.RouteCause_ROUTE_CAUSE_MOVE, true},
-		"clean stop at version 1": {clusterversion.V1, pb.RouteCause_ROUTE_CAUSE_MOVE, false},
-		"failover":                {clusterversion.V2, pb.RouteCause_ROUTE_CAUSE_FAILURE, false},
+		"clean stop": {pb.RouteCause_ROUTE_CAUSE_MOVE, true},
+		"failover":   {pb.RouteCause_ROUTE_CAUSE_FAILURE, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -141,7 +138,6 @@ func TestWaitingPollsReportACleanStopAtDifferentTimes(t *testing.T) {
 				route.Cause = testCase.cause
 				require.NoError(t, replica.Apply(&pb.CatalogDelta{
 					SinceVersion: 10, Version: 11, Routes: []*pb.Route{route}, Servers: []*pb.Server{newServer(1, false)},
-					Settings: &pb.Settings{ClusterVersion: uint32(testCase.version)},
 				}))
 				require.NoError(t, polls.Wait())
 				if testCase.isSpread {

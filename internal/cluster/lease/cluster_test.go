@@ -145,7 +145,7 @@ func (c *testCluster) startServer(host string, grantors ...string) testServer {
 			agent.Close()
 		}
 	})
-	return testServer{agent.StartLessee(record.Incarnation, record.LeaseRule), &pb.SegmentReplica{ServerId: record.Id, ProcessId: record.ProcessId}}
+	return testServer{agent.StartLessee(record.Incarnation), &pb.SegmentReplica{ServerId: record.Id, ProcessId: record.ProcessId}}
 }
 
 func newSegment(members ...testServer) *pb.OpenSegment {

@@ -92,11 +92,11 @@ func TestOnlyRegisteredIncarnationsGetGrants(t *testing.T) {
 		config.ProcessID, config.Socket, config.Shared = config.ProcessID+1, nil, nil
 		agent := StartAgent(config)
 		defer agent.Close()
-		otherProcess := agent.StartLessee(server.incarnation, server.rule)
+		otherProcess := agent.StartLessee(server.incarnation)
 		c.requireThroughout(time.Second, "another process has no lease", testServer{Lessee: otherProcess}.isInvalid)
 
 		otherProcess.SurrenderLease()
-		unregistered := agent.StartLessee(server.incarnation+1, server.rule)
+		unregistered := agent.StartLessee(server.incarnation + 1)
 		require.ErrorIs(c, unregistered.WaitUntilValid(c.Context()), metastore.ErrFenced)
 	})
 }
@@ -183,19 +183,6 @@ func TestRestartedGrantorWaitsForItsEarlierGrants(t *testing.T) {
 		require.True(c, server.IsValid())
 		c.expireServer(server)
 		require.False(c, server.IsValid())
-	})
-}
-
-func TestRestartedGrantorWaitsForTheLongerLeasesOfAnEarlierRelease(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		server := c.startValidServer("s")
-		c.restrictToSlotZero()
-		c.killProcess("c0")
-		claim := &pb.SlotClaim{PeerAddress: "c0:1", MachineId: "c0", HasScaledLeases: true}
-		_, err := c.store.GetKV().Txn(c.Context(), &metastore.Txn{Puts: []*metastore.Entry{metastore.NewPut(metastore.FormatKey(slotClaimPrefix, 0), claim)}})
-		require.NoError(c, err)
-		c.startGrantor(0, "c0")
-		require.GreaterOrEqual(c, c.expireServer(server), 2*maxCoordinatorLease)
 	})
 }
 

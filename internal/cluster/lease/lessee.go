@@ -42,7 +42,6 @@ type Lessee struct {
 	renewed          syncutil.Broadcast
 
 	// Agent.mutex guards the fields below, and the writes of those above.
-	rule       pb.LeaseRule
 	registered []*pb.OpenSegment
 	// segments holds the other replicas of each segment that counts.
 	segments [][]*replicaLink
@@ -54,12 +53,12 @@ type Lessee struct {
 	replicaExpiry, coordinatorExpiry time.Duration
 }
 
-// StartLessee starts to send heartbeats for incarnation, whose stored record has rule.
-// The previous lessee must have ended.
-func (a *Agent) StartLessee(incarnation uint64, rule pb.LeaseRule) *Lessee {
+// StartLessee starts to send heartbeats for incarnation, whose stored record has the rule
+// LEASE_RULE_LOG_REPLICAS. The previous lessee must have ended.
+func (a *Agent) StartLessee(incarnation uint64) *Lessee {
 	a.config.Shared.setLessee(incarnation, a.config.ProcessID)
 	l := &Lessee{
-		agent: a, incarnation: incarnation, rule: rule, replicaExpiry: never, coordinatorExpiry: never,
+		agent: a, incarnation: incarnation, replicaExpiry: never, coordinatorExpiry: never,
 		slotExpiries: map[uint32]time.Duration{}, slotContactTimes: map[uint32]time.Duration{},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -143,14 +142,6 @@ func (l *Lessee) SetSegments(segments []*pb.OpenSegment) {
 	l.updateSegments()
 }
 
-// SetRule takes the rule that the incarnation's stored record has from now on.
-func (l *Lessee) SetRule(rule pb.LeaseRule) {
-	l.agent.mutex.Lock()
-	defer l.agent.mutex.Unlock()
-	l.rule = rule
-	l.updateSegments()
-}
-
 // IsGranting reports whether the grants of all other replicas are unexpired.
 func (l *Lessee) IsGranting(replicas []*pb.SegmentReplica) bool {
 	l.agent.mutex.Lock()
@@ -163,7 +154,7 @@ func (l *Lessee) IsGranting(replicas []*pb.SegmentReplica) bool {
 }
 
 func (l *Lessee) updateSegments() {
-	if l.ctx.Err() != nil || l.rule != pb.LeaseRule_LEASE_RULE_LOG_REPLICAS {
+	if l.ctx.Err() != nil {
 		return
 	}
 	l.segments = make([][]*replicaLink, len(l.registered))

@@ -91,7 +91,7 @@ func (g *Grantor) claimSlot(ctx context.Context) error {
 			return err
 		}
 		if revision != 0 {
-			inheritedDuration = getLongestLease(claim)
+			inheritedDuration = maxCoordinatorLease
 			if claim.IsReplacement || claim.PeerAddress != self.PeerAddress || claim.MachineId != self.MachineId {
 				claim.IsReplacement = true
 				inheritedDuration += membershipTimeout + membershipTimeout*driftMarginPercent/100
@@ -160,7 +160,7 @@ func (g *Grantor) applyRefresh(heartbeats []deferredHeartbeat, startTime time.Ti
 		g.liveCountByRack[server.Rack]++
 		if g.grantees[server.Incarnation] == nil {
 			// An incarnation that is older than this process may be serving without the coordinators.
-			g.grantees[server.Incarnation] = &coordinatorGrantee{record: server, hasReplicaLease: isFirst && server.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS}
+			g.grantees[server.Incarnation] = &coordinatorGrantee{record: server, hasReplicaLease: isFirst}
 		}
 	}
 	for incarnation, grantee := range g.grantees {

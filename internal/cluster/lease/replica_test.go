@@ -181,18 +181,6 @@ func TestRemovedSegmentCountsNoLonger(t *testing.T) {
 	})
 }
 
-func TestSegmentsCountOnlyUnderTheRecordedRule(t *testing.T) {
-	runCluster(t, func(c *testCluster) {
-		servers := c.startOwner()
-		servers[0].SurrenderLease()
-		server := testServer{Lessee: servers[0].agent.StartLessee(99, pb.LeaseRule_LEASE_RULE_COORDINATORS)}
-		server.SetSegments([]*pb.OpenSegment{newSegment(servers[:3]...)})
-		c.requireThroughout(time.Second, "no lease", server.isInvalid)
-		server.SetRule(pb.LeaseRule_LEASE_RULE_LOG_REPLICAS)
-		require.NoError(c, server.WaitUntilValid(c.Context()))
-	})
-}
-
 func TestGrantsThatArriveExpiredValidateOnlyEarlierRequests(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		const delay = 2 * maxReplicaLease

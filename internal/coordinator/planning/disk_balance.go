@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
@@ -67,9 +66,6 @@ func (b *balancePass) hasSpace(target *balanceServer, region *MovableRegion) boo
 // planDiskMoves moves replicas from the most utilized disks to less utilized ones, so that
 // disks of any size become full together.
 func (b *balancePass) planDiskMoves() {
-	if b.planner.version == clusterversion.V1 {
-		return // An owner of release 0.3.0 cannot move a replica alone.
-	}
 	servers := slices.SortedStableFunc(slices.Values(b.servers), func(left, right *balanceServer) int {
 		return cmp.Compare(right.getUtilization(0), left.getUtilization(0))
 	})

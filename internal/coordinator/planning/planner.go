@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
@@ -43,7 +42,6 @@ type Candidate struct {
 // Planner chooses owners and replica sets from a snapshot of the servers. Each
 // choice adds to the load of the chosen server.
 type Planner struct {
-	version    clusterversion.Version
 	servers    map[uint64]*pb.Server
 	ring       *placement.Ring
 	Candidates map[uint64]*Candidate
@@ -54,8 +52,8 @@ type Planner struct {
 }
 
 // NewPlanner takes all servers and the candidates among them, sorted by id.
-func NewPlanner(version clusterversion.Version, servers []*pb.Server, candidates []*Candidate) *Planner {
-	p := &Planner{version: version, servers: map[uint64]*pb.Server{}, ring: placement.NewRing(servers), Candidates: map[uint64]*Candidate{}}
+func NewPlanner(servers []*pb.Server, candidates []*Candidate) *Planner {
+	p := &Planner{servers: map[uint64]*pb.Server{}, ring: placement.NewRing(servers), Candidates: map[uint64]*Candidate{}}
 	for _, server := range servers {
 		p.servers[server.Id] = server
 	}

@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 	"github.com/kobalt-grid/regiondb/internal/testing/planningtest"
@@ -49,7 +48,7 @@ func TestRecoverySpreadsOverTwelveSuccessors(t *testing.T) {
 		require.Contains(t, region.Manifest.Files[0].File.ReplicaServerIds, region.Route.ServerId)
 		require.Equal(t, uint64(2), region.Route.Epoch)
 		replicas := slices.DeleteFunc(slices.Clone(servers), func(server *pb.Server) bool { return !slices.Contains(region.Manifest.ReplicaServerIds, server.Id) })
-		successorID := placement.SelectSuccessor(clusterversion.Latest, region.Route.RegionId, servers[0], replicas)
+		successorID := placement.SelectSuccessor(region.Route.RegionId, servers[0], replicas)
 		require.Equal(t, successorID, region.Route.ServerId)
 	}
 

@@ -48,7 +48,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 
 		route := proto.CloneOf(region.Route)
 		route.ServerId, route.Incarnation, route.Epoch, route.Cause = owner.Id, owner.Incarnation, route.Epoch+1, pb.RouteCause_ROUTE_CAUSE_FAILURE
-		route.MoveId = 0 // An owner of release 0.4.0 would take a late announcement of that move for this route's.
+		route.MoveId = 0 // No move has stored this route.
 		if !slices.Contains(manifest.ReplicaServerIds, owner.Id) {
 			manifest.ReplicaServerIds = p.selectReplicas(owner.Id, manifest.ReplicaServerIds, route.RegionId)
 		}
@@ -80,7 +80,7 @@ func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, pl
 			replicas = append(replicas, replica.Server)
 		}
 	}
-	if serverID := placement.SelectSuccessor(p.version, route.RegionId, p.servers[route.ServerId], replicas); slices.Contains(listMajorHolders(manifest), serverID) {
+	if serverID := placement.SelectSuccessor(route.RegionId, p.servers[route.ServerId], replicas); slices.Contains(listMajorHolders(manifest), serverID) {
 		return p.Candidates[serverID]
 	}
 	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {

@@ -40,7 +40,6 @@ func newServerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&f.coordinators, "coordinators", []string{"127.0.0.1:7501"}, "peer addresses of all coordinators")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7101", "address for native clients")
-	acceptBigtableListenFlag(flags)
 	flags.StringVar(&f.advertise, "advertise", "", "address at which clients reach --listen (default: --listen, with the host name for a wildcard)")
 	flags.StringVar(&f.peerAdvertise, "peer-advertise", "", "address at which nodes reach --peer-listen (default: likewise)")
 	flags.StringVar(&f.rack, "rack", "", "replicas are placed in distinct racks when possible")

@@ -45,8 +45,7 @@ func (c *Cluster) buildArguments(current *description, node *Node) []string {
 	}
 	return overrideFlags(append(arguments,
 		"--coordinators", strings.Join(peerAddresses, ","), "--peer-advertise", node.Peer.Advertise,
-		"--listen", node.Address, "--bigtable-listen", node.BigtableAddress,
-		"--bypass-page-cache="+strconv.FormatBool(options.BypassPageCache),
+		"--listen", node.Address, "--bypass-page-cache="+strconv.FormatBool(options.BypassPageCache),
 	), options.ServerFlags)
 }
 

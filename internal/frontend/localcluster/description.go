@@ -32,11 +32,9 @@ type Node struct {
 	// PID is zero after the node was stopped.
 	PID int `json:"pid"`
 	// Address is a server's client port or a coordinator's peer port.
-	Address string `json:"address"`
-	// BigtableAddress is used only by a server of release 0.3.0.
-	BigtableAddress string `json:"bigtable_address,omitempty"`
-	HTTPAddress     string `json:"http_address"`
-	DataDirectory   string `json:"data_directory,omitempty"`
+	Address       string `json:"address"`
+	HTTPAddress   string `json:"http_address"`
+	DataDirectory string `json:"data_directory,omitempty"`
 	// Peer is the node-to-node port, and Raft a coordinator's consensus port.
 	Peer Endpoint `json:"peer,omitzero"`
 	Raft Endpoint `json:"raft,omitzero"`

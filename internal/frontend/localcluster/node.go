@@ -100,7 +100,7 @@ func (c *Cluster) assignAddresses(current *description, node *Node) error {
 	addresses := []*string{&node.HTTPAddress}
 	endpoints := []*Endpoint{&node.Peer}
 	if node.Role == RoleServer {
-		addresses = append(addresses, &node.Address, &node.BigtableAddress)
+		addresses = append(addresses, &node.Address)
 	} else {
 		endpoints = append(endpoints, &node.Raft)
 	}
@@ -154,7 +154,7 @@ func (c *Cluster) spawnProcess(ctx context.Context, current *description, node *
 	}
 	options, arguments := c.getLaunchOptions(current), c.buildArguments(current, node)
 	if !c.IsUpgraded(node.Name) {
-		options.Executable, arguments = c.earlierExecutable, adaptArgumentsToV1(node, arguments)
+		options.Executable = c.earlierExecutable
 	}
 	started, err := startChild(options, c.GetLogPath(node.Name), arguments)
 	if err != nil {

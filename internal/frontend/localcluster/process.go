@@ -42,7 +42,6 @@ func startChild(options Options, logPath string, arguments []string) (*child, er
 	defer logFile.Close()
 	command := exec.Command(options.Executable, arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
-	// A gateway of release 0.3.0 would refuse --state-dir.
 	command.Env = slices.Concat(os.Environ(), []string{"STATE_DIRECTORY=" + filepath.Dir(logPath)}, options.Environment)
 	command.SysProcAttr = newProcessAttributes(options.Detach)
 

@@ -202,7 +202,7 @@ func TestHandshakeFailures(t *testing.T) {
 		{"closed before the handshake, as by a relay", "", FailureRefused},
 		{"other protocol", "HTTP/1.1", FailureHandshake},
 		{"other version", "RGDB\x01\x00\x00\x00", FailureHandshake},
-		{"later cluster version", "RGDB\x05\x00\x00\x00", FailureHandshake},
+		{"later cluster version", "RGDB\x06\x00\x00\x00", FailureHandshake},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

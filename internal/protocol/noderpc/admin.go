@@ -37,7 +37,6 @@ func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 			var response *pb.AdminResponse
 			response, err = c.callLeader(ctx, address, request)
 			if rpc.GetCode(err) != rpc.CodeNotLeader && rpc.GetFailure(err) == rpc.FailureNone {
-				CompleteV1Status(ctx, c.pool, response.GetStatus())
 				return response, err
 			}
 			code = rpc.CodeOutcomeUnknown

@@ -12,20 +12,15 @@ import (
 var GetOwnStatus = rpc.Procedure[*pb.Empty, *pb.CoordinatorStatus]{Method: rpc.MethodGetOwnStatus}
 
 // AddOwnStatuses adds the result of GetOwnStatus to each reachable coordinator that has no
-// version yet. The versions are not stored: a coordinator that returns to release 0.3.0
-// would leave its record in place.
+// version yet. The versions are not stored, because a rollback would leave the record in place.
 func AddOwnStatuses(ctx context.Context, pool *rpc.Pool, coordinators []*pb.CoordinatorStatus) {
 	ctx, cancel := context.WithTimeout(ctx, minAttemptTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for slot, coordinator := range coordinators {
+	for _, coordinator := range coordinators {
 		if coordinator.Reachable && coordinator.Version == nil {
 			calls.Go(func() {
-				client := pool.GetClient(coordinator.PeerAddress)
-				own, err := GetOwnStatus.Call(ctx, client, &pb.Empty{})
-				if err != nil {
-					own = inferV1Status(ctx, client, coordinators, slot, err)
-				}
+				own, _ := GetOwnStatus.Call(ctx, pool.GetClient(coordinator.PeerAddress), &pb.Empty{}) // The version stays unknown after an error.
 				coordinator.Version, coordinator.IsJoining, coordinator.Rack = own.GetVersion(), own.GetIsJoining(), own.GetRack()
 				coordinator.Impairment, coordinator.UnreachableCoordinators = own.GetImpairment(), own.GetUnreachableCoordinators()
 			})

@@ -68,9 +68,9 @@ var (
 	CutRegions = rpc.Procedure[*pb.CutRegionsRequest, *pb.Empty]{Method: rpc.MethodCutRegions}
 	// RestoreRange returns when a region has committed the files of a snapshot part.
 	RestoreRange = rpc.Procedure[*pb.RestoreRangeRequest, *pb.RestoreRangeResponse]{Method: rpc.MethodRestoreRange}
-	// CountExpiredCells reads a snapshot part. It needs cluster version 2.
+	// CountExpiredCells reads a snapshot part.
 	CountExpiredCells = rpc.Procedure[*pb.CountExpiredCellsRequest, *pb.CountExpiredCellsResponse]{Method: rpc.MethodCountExpired}
-	// FindRow is also called by servers. It needs cluster version 2.
+	// FindRow is also called by servers.
 	FindRow = rpc.Procedure[*pb.FindRowRequest, *pb.FindRowResponse]{Method: rpc.MethodFindRow}
 	// MaintainRegions returns when the regions are flushed or compacted.
 	MaintainRegions = rpc.Procedure[*pb.MaintainRegionsRequest, *pb.Empty]{Method: rpc.MethodMaintainRegions}

@@ -54,13 +54,7 @@ func TestCompactionFitsADiskThatWasFilledWithoutAReserve(t *testing.T) {
 	reserveChunk := func(purpose pb.FilePurpose) error {
 		return monitor.reserveChunk(&pb.WriteChunkRequest{Purpose: purpose, Data: make([]byte, chunkBytes)})
 	}
-	monitor.isReserveIgnored.Store(true)
-	monitor.recordSample(vfs.Space{CapacityBytes: capacityBytes, FreeBytes: capacityBytes}, 0)
-	monitor.recordSample(vfs.Space{CapacityBytes: capacityBytes, FreeBytes: 6 * chunkBytes}, 0)
-	require.NoError(t, reserveChunk(pb.FilePurpose_FILE_PURPOSE_BULK))
-	monitor.recordSample(vfs.Space{CapacityBytes: capacityBytes, FreeBytes: 5 * chunkBytes}, chunkBytes)
-
-	monitor.isReserveIgnored.Store(false)
+	monitor.recordSample(vfs.Space{CapacityBytes: capacityBytes, FreeBytes: 5 * chunkBytes}, 0)
 	require.Error(t, reserveChunk(pb.FilePurpose_FILE_PURPOSE_BULK))
 	for range 2 {
 		require.NoError(t, reserveChunk(pb.FilePurpose_FILE_PURPOSE_COMPACTION))

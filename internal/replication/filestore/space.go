@@ -60,14 +60,13 @@ type spaceMonitor struct {
 	capacityBytes, sampledBytes, admittedBytes, writtenBytes atomic.Int64
 	state                                                    atomic.Int32
 	stateChanges                                             chan struct{}
-	isReserveIgnored                                         atomic.Bool
-	// maxFreeBytes is the highest sample since the reserve has applied.
+	// maxFreeBytes is the highest sample.
 	maxFreeBytes atomic.Int64
 }
 
 func (m *spaceMonitor) recordSample(space vfs.Space, writtenBytes int64) {
 	m.sampledBytes.Store(space.FreeBytes + writtenBytes)
-	if m.isReserveIgnored.Load() || space.FreeBytes > m.maxFreeBytes.Load() {
+	if space.FreeBytes > m.maxFreeBytes.Load() {
 		m.maxFreeBytes.Store(space.FreeBytes)
 	}
 	m.capacityBytes.Store(space.CapacityBytes)
@@ -94,7 +93,6 @@ func (m *spaceMonitor) reserveChunk(request *pb.WriteChunkRequest) error {
 	var floorBytes int64
 	byteCount := int64(len(request.Data))
 	switch reserveBytes := getReserveBytes(m.capacityBytes.Load()); {
-	case m.isReserveIgnored.Load():
 	case request.Purpose == pb.FilePurpose_FILE_PURPOSE_BULK || request.IsThrottled:
 		floorBytes = reserveBytes
 	case request.Purpose == pb.FilePurpose_FILE_PURPOSE_COMPACTION:
@@ -109,9 +107,6 @@ func (m *spaceMonitor) reserveChunk(request *pb.WriteChunkRequest) error {
 	}
 	return nil
 }
-
-// SetReserveIgnored lets every chunk use the reserve, as release 0.3.0 does.
-func (s *Store) SetReserveIgnored(isIgnored bool) { s.space.isReserveIgnored.Store(isIgnored) }
 
 // GetSpace returns the disk's last measurement, which is zero before the first.
 func (s *Store) GetSpace() vfs.Space {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func (c *testCluster) truncateJournal(node *testNode, sizeBytes int) {
@@ -109,8 +108,7 @@ func TestMissingJournalFileNeedsAnAcceptedLoss(t *testing.T) {
 	})
 }
 
-func TestFileThatAnEarlierReleaseRemovedNeedsNoAcceptedLoss(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestFileThatAnEarlierReleaseRemovedMakesTheLogAwaitItsThirdCopy(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
 		log := c.crashAfterTenRecords()
 		for _, node := range c.nodes[:2] { // After a rollback, release 0.4.0 has written the journal, and left a sentinel.
@@ -121,7 +119,8 @@ func TestFileThatAnEarlierReleaseRemovedNeedsNoAcceptedLoss(t *testing.T) {
 			c.startNode(node)
 		}
 		c.declareGone(c.nodes[2])
-		openbug.RequireCorrect(c, log.recoverLog() == nil, "the log awaits an accepted loss although two disks have all its records")
+		c.requireAwaited(log.recoverLog(), c.nodes[2])
+		c.startNode(c.nodes[2])
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }

@@ -169,11 +169,6 @@ var dataLossMutants = []mutant{
 		"replication/filestore", "CopyOnAReadOnly",
 	},
 	{
-		"cluster version 1 has no reserve",
-		"server/disk_space.go", "SetReserveIgnored(s.GetClusterVersion() < clusterversion.V2)", "SetReserveIgnored(false)",
-		"server", "RepairUsesTheReserve",
-	},
-	{
 		"compactions fit a disk that was filled without a reserve",
 		"replication/filestore/space.go", "m.maxFreeBytes.Load()/2+1", "reserveBytes",
 		"replication/filestore", "FilledWithoutAReserve",

@@ -44,11 +44,6 @@ var leaseMutants = []mutant{
 		"cluster/lease", "ShorterGrant",
 	},
 	{
-		"a restarted coordinator waits for the longer leases of release 0.3.0",
-		"cluster/lease/compatibility_v1.go", "if claim.HasScaledLeases {", "if false {",
-		"cluster/lease", "LongerLeasesOfAnEarlierRelease",
-	},
-	{
 		"replicas: every other replica of a segment must grant",
 		"cluster/lease/lessee.go", "min(segmentExpiry, link.expiry)", "max(segmentExpiry, link.expiry)",
 		"cluster/lease", "SegmentGrantsOnlyThrough",
@@ -122,11 +117,6 @@ var leaseMutants = []mutant{
 		"replicas: a segment is closed only after its replacement grants",
 		"replication/wal/registrar.go", "return registered[index]", "return nil",
 		"replication/wal", "LastGrantingSegment",
-	},
-	{
-		"replicas: they grant only under the recorded rule",
-		"cluster/lease/lessee.go", "l.rule != pb.LeaseRule_LEASE_RULE_LOG_REPLICAS", "false",
-		"cluster/lease", "OnlyUnderTheRecordedRule",
 	},
 	{
 		"replicas: declaring a whole segment gone asks that its servers are stopped",

@@ -58,7 +58,7 @@ var mutants = []mutant{
 	},
 	{
 		"a restarted grantor waits for its earlier grants",
-		"cluster/lease/refresh.go", "inheritedDuration = getLongestLease(claim)", "",
+		"cluster/lease/refresh.go", "inheritedDuration = maxCoordinatorLease", "",
 		"cluster/lease", "RestartedGrantorWaits",
 	},
 	{

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -30,7 +29,7 @@ func MakePlanner(servers []*pb.Server, regions []planning.RatedRegion) *planning
 			candidates = append(candidates, &planning.Candidate{Server: server, Load: loads[server.Id], IsEligible: server.State == pb.Server_STATE_ACTIVE})
 		}
 	}
-	return planning.NewPlanner(clusterversion.Latest, servers, candidates)
+	return planning.NewPlanner(servers, candidates)
 }
 
 // MakeRegions creates regionCount regions on servers, each with one file.

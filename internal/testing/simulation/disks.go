@@ -10,7 +10,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
@@ -104,7 +103,7 @@ func (s *simulation) checkNearlyFullDisks() {
 			nonFullCount++
 		}
 	}
-	if nonFullCount < placement.ReplicaCount && clusterversion.Version(status.ClusterVersion) >= clusterversion.V2 {
+	if nonFullCount < placement.ReplicaCount {
 		_, err = table.Mutate(ctx, client.NewMutation(key).Set("left", "q", nil))
 		assert.ErrorIs(s.t, err, client.ErrNoSpace)
 	}

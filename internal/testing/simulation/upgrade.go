@@ -8,18 +8,16 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 )
 
-// One seed in upgradePeriod starts at an earlier cluster version.
+// One seed in upgradePeriod starts at the previous cluster version.
 const upgradePeriod = 7
 
 // planUpgrade returns the initial cluster version of seed, and the index of the round in which
-// the finalization begins. With an index of roundCount, the run ends at the earlier version.
+// the finalization begins. With an index of roundCount, the run ends at the previous version.
 func planUpgrade(seed uint64) (initialVersion clusterversion.Version, roundIndex int) {
 	if seed%upgradePeriod != upgradePeriod-1 {
 		return 0, roundCount
 	}
-	upgradeIndex := seed / upgradePeriod
-	initialVersion = clusterversion.V1 + clusterversion.Version(upgradeIndex/(roundCount+1)%uint64(clusterversion.Latest-clusterversion.V1))
-	return initialVersion, int(upgradeIndex % (roundCount + 1))
+	return clusterversion.V3, int(seed / upgradePeriod % (roundCount + 1))
 }
 
 // startFinalization repeats the request, which a stopped coordinator defeats, until it succeeds or ctx ends.

@@ -209,9 +209,9 @@ func (s *scheduler) checkRepaired(ctx context.Context) error {
 	return copycheck.Checker{Metastore: remote, GetStatus: s.getStatus, OpenDisk: s.openCheckedDisk}.CheckRepaired(ctx)
 }
 
-// openCheckedDisk exempts a corrupt disk, and every disk until an upgrade has reached all nodes.
+// openCheckedDisk exempts a corrupt disk.
 func (s *scheduler) openCheckedDisk(name string) (vfs.FS, string) {
-	if s.injector.IsCorrupt(name) || slices.ContainsFunc(s.listNodes(), func(node string) bool { return !s.cluster.IsUpgraded(node) }) {
+	if s.injector.IsCorrupt(name) {
 		return nil, ""
 	}
 	return s.cluster.OpenDisk(name)

@@ -113,10 +113,7 @@ func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 	if options.Load.Seed%fiveCoordinatorPeriod == 0 {
 		coordinatorCount = 5
 	}
-	var racks []string
-	if options.EarlierExecutable == "" { // Release 0.3.0 does not keep copies in distinct racks.
-		racks = fault.DrawRacks(options.Load.Seed)
-	}
+	racks := fault.DrawRacks(options.Load.Seed)
 	cluster, err := localcluster.StartCluster(startCtx, localcluster.Options{
 		Directory: options.Directory, Executable: options.Executable, EarlierExecutable: options.EarlierExecutable,
 		ServerCount: serverCount + min(len(racks), 1), CoordinatorCount: coordinatorCount, Racks: racks,

@@ -13,7 +13,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
@@ -40,8 +39,6 @@ type changeChecker struct {
 	model *changeModel
 	// checkedCount operations of the history have been compared with the changes.
 	checkedCount, snapshotCount int
-	// clusterVersion was read before the latest restore.
-	clusterVersion clusterversion.Version
 }
 
 // newChangeChecker returns nil for one seed in four, which tests a table without a retention.
@@ -82,9 +79,7 @@ func (c *changeChecker) runChecks(ctx context.Context) {
 }
 
 func (c *changeChecker) startModel(ctx context.Context) error {
-	if err := c.table.Alter(ctx, client.TableChange{ChangeRetention: &c.retention}); errors.Is(err, client.ErrInvalid) {
-		return nil // The cluster is at version 1.
-	} else if err != nil {
+	if err := c.table.Alter(ctx, client.TableChange{ChangeRetention: &c.retention}); err != nil {
 		return err
 	}
 	c.snapshotCount++
@@ -184,13 +179,6 @@ func (c *changeChecker) checkRestore(ctx context.Context) error {
 	if c.random.IntN(2) == 0 {
 		keys = newWorker(c.load, c.load.tableSession, c.random).drawRange(maxScannedKeyCount)
 	}
-	if c.clusterVersion < clusterversion.V3 {
-		status, err := c.load.administrator.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		c.clusterVersion = clusterversion.Version(status.ClusterVersion)
-	}
 	staging, err := pointintime.Stage(ctx, c.load.administrator, c.load.options.Table, encodeRange(keys), time.UnixMicro(instant))
 	if c.isValidRefusal(err) {
 		c.load.RecordEvent(eventFailedAction, eventRestoreAt+": "+err.Error())
@@ -211,13 +199,10 @@ func (c *changeChecker) checkRestore(ctx context.Context) error {
 }
 
 // isValidRefusal accepts the refusal of an instant that is inside a change of families or a clock
-// step, or whose base or changes may have expired, or that follows a raised TTL before cluster version 3.
+// step, or whose base or changes may have expired.
 func (c *changeChecker) isValidRefusal(err error) bool {
 	if !errors.Is(err, pointintime.ErrNotCovered) {
 		return c.retention == shortRetention && errors.Is(err, client.ErrNotFound)
-	}
-	if c.clusterVersion < clusterversion.V3 && strings.Contains(err.Error(), "was raised") {
-		return true
 	}
 	return strings.Contains(err.Error(), "change of families") || c.load.options.HasClockSkew || c.retention == shortRetention && !errors.Is(err, client.ErrDiscontinuity)
 }

@@ -11,7 +11,7 @@ import (
 
 func TestOutdatedPreferencesConcentrateNoRegions(t *testing.T) {
 	view := clusterView{index: newIndex(), State: &metastore.State{
-		Settings: &pb.Settings{ClusterVersion: 2},
+		Settings: &pb.Settings{},
 		Tables:   map[uint64]metastore.Table{1: {Table: &pb.Table{State: pb.Table_STATE_READY}}},
 		Servers:  map[uint64]*pb.Server{}, Incarnations: map[uint64]*pb.Incarnation{}, Regions: map[uint64]metastore.Region{},
 	}}

@@ -2,22 +2,11 @@ package coordinator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
-
-// failbackWindowV1 is the time after its restart in which a server receives its regions at cluster version 1.
-const failbackWindowV1 = time.Minute
-
-// hasUnreliablePreferenceV1 reports whether the regions that prefer server may have been moved
-// away on purpose. An owner of release 0.3.0 does not change the preferred owner in a move.
-func (c clusterView) hasUnreliablePreferenceV1(server *pb.Server) bool {
-	return clusterversion.Get(c.Settings) == clusterversion.V1 && server.Live && time.Since(c.restartTimes[server.Id]) > failbackWindowV1
-}
 
 // updateFormerOwner applies to formerOwners the change of a region that had oldRoute.
 func (x *index) updateFormerOwner(oldRoute *pb.Route, region metastore.Region) {
@@ -32,7 +21,7 @@ func (x *index) updateFormerOwner(oldRoute *pb.Route, region metastore.Region) {
 }
 
 // limitUnconfirmedReturns keeps those of regions that were seen to leave server, and others only up to
-// its even share: a preference that release 0.3.0 left outdated stays so at every cluster version.
+// its even share: the moves of releases up to 0.3.0 have left outdated preferences in the manifests.
 func (c clusterView) limitUnconfirmedReturns(server *pb.Server, regions []metastore.Region) []metastore.Region {
 	var confirmed, unconfirmed []metastore.Region
 	for _, region := range regions {
