@@ -117,6 +117,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [A change stream's token is a clamped cursor](change-streams.md)
 - [Import: sorted runs instead of hash shards](bulk-import.md)
 - [Import checks everything before it writes](import-checks.md)
+- [Import refuses instead of guessing](import-refusals.md)
 - [Import parses speculatively, and checks and ingests by key range](parallel-import.md)
 - [Export scans on one goroutine and encodes on many](export.md)
 - [Ingestion: the owner writes the file from a stream of mutations](ingestion.md)

@@ -1,6 +1,6 @@
 # W72: `import` confuses a title, the header and a row
 
-Status: open. The reported cases are fixed, and three forms cannot be. `TestTitleAsWideAsHeaderIsNoHeader` is expected to fail.
+Status: fixed. Without `--key`, the header must name the key; see [the decision](import-refusals.md).
 
 **Found by** an independent model tester, review of the import fixes.
 
@@ -8,11 +8,11 @@ Status: open. The reported cases are fixed, and three forms cannot be. `TestTitl
 
 **Cause.** The checks of [W65](bug-W65-row-with-id-as-header.md) required a wider line with a key's name, two columns, or a quotation mark after the first field. Rows were not compared with the title.
 
-**Fix.** A file is refused if a line without numbers fills more of the header's fields than the header, or names a key above a line with a number. The two checks of an incomplete header apply to any column. A line with the first cell and the width of a title is a bad line.
+**First fix, since deleted.** A file is refused if a line without numbers fills more of the header's fields than the header, or names a key above a line with a number. The two checks of an incomplete header apply to any column. A line with the first cell and the width of a title is a bad line.
 
 That missed `Report,March,` above `name,2023,2024`, and `,Report,March`, which resembles the header above an unnamed index. So fields are classified as text, dates, years, numbers or missing values. A file is also refused if a line without other numbers than years differs in kind from a column of numbers or dates below it, provided that the line fills an unnamed column or names a key, or that the first line repeats one text or begins with a label such as `Exported:`.
 
-**What cannot be fixed.** These bytes have two meanings:
+**What no classification can fix.** These bytes have two meanings:
 
 ```
 Store,North
@@ -28,6 +28,8 @@ They are a table of the store North, whose manager is called Price, and which is
 | leaves only the first empty, and each name has the kind of its column | `,Report,March / name,city,state / A,Reno,NV` | `,city,state / A,Troy,NY / B,Reno,NV`, as pandas writes it |
 | leaves any empty, and the header has a number that may be a value | `Report,March, / name,1,2 / A,5,6` | `name,kwh, / A,1,2 / B,5,6` |
 
-**Test.** `TestTitleOfSeveralCellsIsNoHeader`, `TestRowBelowIncompleteHeaderIsNoHeader`, `TestRepeatedTitleIsNoRow`, `TestTitleAboveNamesOfNumericColumnsIsNoHeader`, `TestValidFileWithFormOfTitledFileNeedsNoFlag`.
+**Fix.** The key is no longer the first column by default. Without `--key`, the header must have a column `key`, `row_key` or `id`, and only titles of one cell may precede it. Both files of each pair above then need `--key`, which identifies the header.
 
-**Cost.** Without a key's name, a text table with an unnamed column after the first needs `--key` or `--header-line`. So does a table with an unnamed index whose first row has no number, and text in a numeric column. A row that resembles a title needs `--single-header`.
+**Test.** `TestHeaderMustNameKeyUnlessKeyIsGiven`, `TestKeyIdentifiesHeaderBelowTitle`, `TestRowAboveHeaderIsRefused`, `TestRepeatedTitleIsNoRow`.
+
+**Cost.** A file whose key has another name needs `--key`. A row that resembles a title needs `--single-header`.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"io"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -19,11 +19,10 @@ func requireOutcome(t *testing.T, input string, options ImportOptions, expected 
 	t.Helper()
 	rows, _, err := parseInput(input, options)
 	if message, isError := strings.CutPrefix(expected, "error: "); isError {
-		require.ErrorContains(t, err, message, input)
-		return
+		assert.ErrorContains(t, err, message, "%.200q", input)
+	} else if assert.NoError(t, err, "%.200q", input) {
+		assert.Equal(t, expected, strings.Join(rows, "|"), "%.200q", input)
 	}
-	require.NoError(t, err, input)
-	require.Equal(t, expected, strings.Join(rows, "|"), input)
 }
 
 func TestAmbiguousTimes(t *testing.T) {
@@ -74,39 +73,6 @@ func TestAmbiguousTimes(t *testing.T) {
 	}
 }
 
-func TestColumnInUTCContradictsTimeZone(t *testing.T) {
-	for _, testCase := range []struct{ name, text, expected string }{
-		{"received_utc", "2024-03-15 14:30", "error: the column's name says UTC"},
-		{"utcTime", "2024-03-15 14:30", "error: the column's name says UTC"},
-		{"EventUTCTime", "2024-03-15 14:30", "error: the column's name says UTC"},
-		{"est_arrival_utc", "2024-03-15 14:30", "error: the column's name says UTC"},
-		{"mgmt_time", "2024-03-15 10:30", "1710513000 m:x=1"},
-		{"Time (GMT)", "2024-03-15 14:30", "error: the column's name says UTC"},
-		{"received_utc", "2024-03-15 14:30Z", "1710513000 m:x=1"},
-		{"received_utc", "2024-03-15 10:30 EDT", "1710513000 m:x=1"},
-		{"Time (UTC-4)", "2024-03-15 10:30", "1710513000 m:x=1"},
-	} {
-		options := ImportOptions{KeyTemplate: "{" + testCase.name + ":unix}", TimeZone: "America/New_York"}
-		requireOutcome(t, testCase.name+",x\n"+testCase.text+",1", options, testCase.expected)
-	}
-}
-
-func TestEstimatedTimeInUTCNeedsNoTimeZone(t *testing.T) {
-	requireOutcome(t, "EstArrivalUtc,x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{EstArrivalUtc:unix}"}, "1710513000 m:x=1")
-	requireOutcome(t, "arrival_est,x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{arrival_est:unix}"}, "error: pass --time-zone")
-}
-
-func TestNumberAfterUTCInColumnName(t *testing.T) {
-	for _, name := range []string{"time_utc8", "time_gmt_0800", "TimeUtcPlus8"} {
-		for zone, expected := range map[string]string{
-			"": "error: pass --time-zone", "Asia/Shanghai": "1710484200 m:x=1", "UTC": "1710513000 m:x=1", "Europe/Berlin": "error: the column's name says UTC",
-		} {
-			requireOutcome(t, name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}", TimeZone: zone}, expected)
-		}
-	}
-	requireOutcome(t, "utc_4,x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{utc_4:unix}", TimeZone: "America/New_York"}, "1710513000 m:x=1")
-}
-
 func TestSecondLineOfOneTimeIsNoClockChange(t *testing.T) {
 	for _, clocks := range []string{"01:00 01:00 02:00 02:00", "01:45 02:00 02:15 02:15 02:30", "02:30 02:15 02:15 02:00 01:45"} {
 		input := "t,x\n2024-10-27 " + strings.ReplaceAll(clocks, " ", ",1\n2024-10-27 ") + ",1"
@@ -127,37 +93,19 @@ func TestAmbiguousCSV(t *testing.T) {
 		{"A;17,5", ImportOptions{ColumnNames: columns, Delimiter: ","}, "A;17 m:x=5"},
 		{"A;17,5\nB;3", ImportOptions{ColumnNames: columns}, "A m:x=17,5|B m:x=3"},
 		{"A\t17,5", ImportOptions{ColumnNames: columns, Format: FormatTSV}, "A m:x=17,5"},
-		{"n;x, kWh\nA;1,5", ImportOptions{}, "error: pass --delimiter"},
-		{"n;x, kWh\nA;1,5", ImportOptions{HasDecimalComma: true}, "A m:x, kWh=1.5"},
-		{"n;x, kWh\nA;1,5\nB;2", ImportOptions{}, "A m:x, kWh=1,5|B m:x, kWh=2"},
-		{"n\tx, kWh\nA\t1,5", ImportOptions{Format: FormatTSV}, "A m:x, kWh=1,5"},
-		{"n;x\nA;Smith, J\nB;Doe, K", ImportOptions{}, "A m:x=Smith, J|B m:x=Doe, K"},
-		{"n,x\nA,b;c\nB,e;f", ImportOptions{}, "A m:x=b;c|B m:x=e;f"},
-		{"Report, March\nn;x;y, kWh\nA;1;2,5", ImportOptions{}, "error: pass --delimiter"},
-		{"Report, March\nn\tx, kWh\nA\t2,5", ImportOptions{Format: FormatTSV}, "A m:x, kWh=2,5"},
-		{"n;x\nA;Boise, ID\nB;Reno, NV", ImportOptions{}, "error: pass --delimiter"},
-		{",x,y\n0,Reno,NV\n1,Boise,ID", ImportOptions{}, "0 m:x=Reno m:y=NV|1 m:x=Boise m:y=ID"},
-		{",x,y\n0,Boise,ID\n1,Reno,NV", ImportOptions{}, "error: the header may be line 1 or line 2"},
-		{",x,y\nHI,1,2\nID,3,4", ImportOptions{}, "HI m:x=1 m:y=2|ID m:x=3 m:y=4"},
-		{",x,y\nHI,a,b\nID,c,d", ImportOptions{}, "error: the header may be line 1 or line 3"},
+		{"sep=;\nA;17,5", ImportOptions{ColumnNames: columns}, "A m:x=17,5"},
+		{"id;x, kWh\nA;1,5", ImportOptions{}, "A m:x, kWh=1,5"},
+		{"id;x, ID\nA;1,5", ImportOptions{}, "error: pass --delimiter"},
+		{"\"sep=;\"\r\nid;x, ID\r\nA;1,5", ImportOptions{}, "A m:x, ID=1,5"},
+		{"id;x\nA;Boise, ID\nB;Reno, NV", ImportOptions{}, "A m:x=Boise, ID|B m:x=Reno, NV"},
+		{"id,x\nA,b;c\nB,e;f", ImportOptions{}, "A m:x=b;c|B m:x=e;f"},
+		{"Report, March\nn;x, kWh\nA;2,5", ImportOptions{KeyTemplate: "n"}, "A m:x, kWh=2,5"},
+		{"Meter, March\nmeter;x, kWh\nA;2,5", ImportOptions{KeyTemplate: "meter"}, "error: pass --delimiter"},
+		{"Meter, March\nmeter\tx, kWh\nA\t2,5", ImportOptions{KeyTemplate: "meter", Format: FormatTSV}, "A m:x, kWh=2,5"},
 		{",x,y\nHI,a,b\nID,c,e", ImportOptions{KeyTemplate: "column_1"}, "HI m:x=a m:y=b|ID m:x=c m:y=e"},
-		{"x,y\nHI,1,2\nID,3,4", ImportOptions{}, "error: the header may be line 1 or line 3"},
-		{"Report,,March\nFrom,Monday,Friday\nx,id,y\n1,2,3", ImportOptions{}, "error: the header may be line 1 or line 3"},
-		{"Report,,March\nFrom,Monday,Friday\nx,id,y\n1,2,3", ImportOptions{KeyTemplate: "id"}, "2 m:x=1 m:y=3"},
-		{"Report,March,\nid,2023,2024\n1,2,3", ImportOptions{}, "error: the header may be line 1 or line 2"},
-		{"Report,March,\nid,2023,2024\n1,2,3", ImportOptions{KeyTemplate: "id"}, "1 m:2023=2 m:2024=3"},
-		{"Report,March\nid,2023,2024\n1,2,3", ImportOptions{}, "error: the header may be line 1 or line 2"},
-		{"Report,March\nid,2023,2024\n1,2,3", ImportOptions{HeaderLine: 2}, "1 m:2023=2 m:2024=3"},
-		{"Report,,\nid,2023,2024\n1,2,3", ImportOptions{}, "1 m:2023=2 m:2024=3"},
-		{"n,x,\nReno,NV,\nBoise,ID,a", ImportOptions{}, "error: the header may be line 1 or line 3"},
-		{"n,x,\nReno,NV,\nBoise,ID,a", ImportOptions{KeyTemplate: "n"}, "Reno m:x=NV|Boise m:column_3=a m:x=ID"},
-		{"Details,,Values\nid,name,kwh\na,b,1", ImportOptions{}, "error: the header may be line 1 or line 2"},
-		{"n,,x\nHI,,Hawaii\nID,a,Idaho", ImportOptions{}, "error: the header may be line 1 or line 3"},
-		{"n;x, kWh\nA;1,5\nACME, Berlin", ImportOptions{}, "error: pass --delimiter"},
-		{"n;y;x, kWh\nA;b;1,5\nACME, Berlin", ImportOptions{HasDecimalComma: true}, "error: line 3: has 1 field"},
-		{"n\tx, kWh\ty\nA\t1,5\tb\nB\t2,5", ImportOptions{Format: FormatTSV}, "error: line 3: has 2 fields"},
-		{"Report, March\nn;x, kWh\nA;1,5", ImportOptions{}, "error: pass --delimiter"},
-		{"n,x,y\nA|1,b,c\nA|2,e,f", ImportOptions{}, "A|1 m:x=b m:y=c|A|2 m:x=e m:y=f"},
+		{"id,x,y\nA,1\nB,1,2", ImportOptions{}, "error: --allow-short-lines"},
+		{"id,x,y\nA,1\nB,1,2", ImportOptions{AllowsShortLines: true}, "A m:x=1|B m:x=1 m:y=2"},
+		{"x,id\n1", ImportOptions{AllowsShortLines: true}, `error: column "id" is empty`},
 		{"id,x\nID,Indonesia", ImportOptions{}, "error: --single-header"},
 		{"id,x\nID,Indonesia", ImportOptions{HasSingleHeader: true}, "ID m:x=Indonesia"},
 		{"id,x,y\r\n\r\n1,\"a\r\nb\nc\",\"\n\r\r\n\"\r\n", ImportOptions{}, "1 m:x=a\r\nb\nc m:y=\n\r\r\n"},
@@ -171,8 +119,8 @@ func TestAmbiguousCSV(t *testing.T) {
 		{buildArchive(t, "a.csv", "id,x\n1,2", "\x95\\_2024/b.csv", "id,x\n3,4"), ImportOptions{ZipNameEncoding: "shift_jis"}, "1 m:x=2|3 m:x=4"},
 		{buildArchive(t, "../a.csv", "id,x\n1,2", "b.csv", "key,x\n3,4"), ImportOptions{}, "1 m:x=2|3 m:x=4"},
 		{buildArchive(t, "a.csv", "id,x\n1,2", "a.csv~", "id,x\n3,4"), ImportOptions{}, "error: outdated or incomplete copy"},
-		{buildArchive(t, "LICENSE", "Copyright, ACME\nAll rights, reserved", "a.csv", "id,x\n1,2"), ImportOptions{}, `error: is column "Copyright"`},
-		{buildArchive(t, "a.csv", "n,x\n1,2", "manifest.json", `{"name":"a","rows":1}`), ImportOptions{}, `error: would be column "name"`},
+		{buildArchive(t, "LICENSE", "Copyright, ACME\nAll rights, reserved", "a.csv", "id,x\n1,2"), ImportOptions{}, "error: pass --key"},
+		{buildArchive(t, "a.csv", "n,x\n1,2", "manifest.json", `{"name":"a","rows":1}`), ImportOptions{}, "error: pass --key"},
 		{"id,x", ImportOptions{Delimiter: ",;"}, "error: --delimiter is"},
 		{"id,x\n1,\xe9", ImportOptions{Encoding: "utf-8"}, "error: not UTF-8"},
 		{"id;x\n1.000;1,5", ImportOptions{KeyTemplate: "{id:10}", HasDecimalComma: true}, "error: a fraction or thousands"},
@@ -219,14 +167,14 @@ func TestPartOfTableIsRefused(t *testing.T) {
 	} {
 		path := filepath.Join(writeDataSet(t, map[string]string{logPath: "", dataPath: ""}), dataPath)
 		for _, argument := range []string{path, filepath.Dir(path)} {
-			_, _, err := ListSources(argument, nil)
+			_, _, err := ListSources(argument, &ImportOptions{})
 			require.ErrorContains(t, err, "deleted rows", argument)
 		}
 	}
 }
 
 func TestDirectoryIncludesUnknownExtensions(t *testing.T) {
-	sources, _, err := ListSources(writeDataSet(t, map[string]string{"a.csv.1": "id,x\n1,1", "b.dat": "id,x\n2,2"}), func(message string) { t.Error(message) })
+	sources, _, err := ListSources(writeDataSet(t, map[string]string{"a.csv.1": "id,x\n1,1", "b.dat": "id,x\n2,2"}), &ImportOptions{})
 	require.NoError(t, err)
 	rows, _, err := parseSources(ImportOptions{}, sources...)
 	require.NoError(t, err)
@@ -298,7 +246,7 @@ func TestDistantLinesOfOneCellAreOneVersion(t *testing.T) {
 func TestKeyOnlyInDirectoryNames(t *testing.T) {
 	for _, testCase := range []struct{ input, delimiter, expected string }{
 		{"x\n1.5", "", "7 m:x=1.5"},
-		{"x\n1,5", "", "error: the header may be line 2 or above it"},
+		{"x\n1,5", "", "error: line 2: has 2 fields"},
 		{"x\n1,5", ";", "7 m:x=1,5"},
 		{"x;y\n1,5;a", "", "7 m:x=1,5 m:y=a"},
 		{"2023,2024\n1,2", "", "7 m:2023=1 m:2024=2"},
@@ -308,7 +256,7 @@ func TestKeyOnlyInDirectoryNames(t *testing.T) {
 }
 
 func TestTitleIsSkippedIfKeyIsOnlyInDirectoryNames(t *testing.T) {
-	for headerLine, expected := range []string{"error: pass --header-line", "error: line 2: has 2 fields", "7 m:x=1 m:y=2"} {
+	for headerLine, expected := range []string{"error: line 2: has 2 fields", "error: line 2: has 2 fields", "7 m:x=1 m:y=2"} {
 		requireOutcome(t, buildArchive(t, "n=7/a.csv", "Report\nx,y\n1,2"), ImportOptions{KeyTemplate: "n", HeaderLine: headerLine}, expected)
 	}
 	requireOutcome(t, buildArchive(t, "n=7/a.csv", "Report, March\nx\n1"), ImportOptions{KeyTemplate: "n", HeaderLine: 2}, "7 m:x=1")
@@ -324,29 +272,14 @@ func TestHeaderLineSelectsHeader(t *testing.T) {
 		{"Report,March\rn,x\rA,1", 2, "A m:x=1"},
 		{"\"Report\nMarch\",2024\nn,x\nA,1", 3, "A m:x=1"},
 		{strings.Repeat("id,setting\n", 70) + "n,x\nA,1", 71, "A m:x=1"},
-		{",state\nBoise,ID", 1, "Boise m:state=ID"},
 		{"n,x\n\nA,1", 2, "error: --header-line is 2"},
 		{"n,x\nA,1", 3, "error: --header-line is 3"},
 		{"n,x\nA,1", -1, "error: --header-line is -1"},
 	} {
-		requireOutcome(t, testCase.input, ImportOptions{HeaderLine: testCase.headerLine}, testCase.expected)
+		requireOutcome(t, testCase.input, ImportOptions{KeyTemplate: "n", HeaderLine: testCase.headerLine}, testCase.expected)
 	}
+	requireOutcome(t, ",state\nBoise,ID", ImportOptions{KeyTemplate: "column_1", HeaderLine: 1}, "Boise m:state=ID")
 	requireOutcome(t, "A,1", ImportOptions{HeaderLine: 1, ColumnNames: []string{"n", "x"}}, "error: no --columns")
-}
-
-func TestColumnNameWithConversionFromUTC(t *testing.T) {
-	for _, name := range []string{"utc_to_est", "UtcToEst", "utc_to_eastern", "gmt2est", "time_utc_est", "UTC->NY"} {
-		input, options := name+",x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}"}
-		requireOutcome(t, input, options, "error: pass --time-zone")
-		options.ShouldForceTimeZone = true
-		requireOutcome(t, input, options, "error: requires --time-zone")
-		options.TimeZone = "America/New_York"
-		requireOutcome(t, input, options, "1710513000 m:x=1")
-	}
-	requireOutcome(t, "utc_to_est,x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{utc_to_est:unix}", TimeZone: "America/New_York"}, "1710513000 m:x=1")
-	for _, name := range []string{"mgmt_to_date", "valid_to_utc", "time_utc_to", "utc_total_time"} {
-		requireOutcome(t, name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}"}, "1710513000 m:x=1")
-	}
 }
 
 func TestHiddenMemberAfterNonASCIIByteIsNotImported(t *testing.T) {
@@ -365,45 +298,8 @@ func TestHiddenMemberAfterNonASCIIByteIsNotImported(t *testing.T) {
 	} {
 		archive := buildArchive(t, "caf\x94\\a.csv", "id,x\n1,2", testCase.name, "id,x\n3,4")
 		requireOutcome(t, archive, ImportOptions{}, "error: pass --zip-name-encoding")
-		requireOutcome(t, archive, ImportOptions{ZipNameEncoding: testCase.encoding}, testCase.expected)
+		requireOutcome(t, archive, ImportOptions{ZipNameEncoding: testCase.encoding, OnHiddenFile: PolicySkip}, testCase.expected)
 	}
-}
-
-func TestRowWithExcessFieldsIsNoHeader(t *testing.T) {
-	for input, expected := range map[string]string{
-		"city,state\nReno,NV\nBoise,ID,capital\nTroy,NY,small": "the header may be line 1 or line 3",
-		"Report\nn,x\nkey,lost,7":                              "the header may be line 2 or line 3",
-		"n;x\nA\nB;Boise, ID\nC;Reno, NV":                      "pass --delimiter",
-		",state\nReno,NV\nBoise,ID":                            "the header may be line 1 or line 2",
-		",state\nBoise,ID\nReno,NV":                            "the header may be line 1 or line 2",
-		"n,size in \"\nA,large\nB,small":                       "the header may be line 1 or line 2",
-	} {
-		requireOutcome(t, input, ImportOptions{}, "error: "+expected)
-	}
-}
-
-func TestRowBelowIncompleteHeaderIsNoHeader(t *testing.T) {
-	for _, input := range []string{",,state\nReno,US,NV\nTroy,US,NY", "size in \",n\nlarge,A\nsmall,B", "size \"in\"\tn\rlarge\tA\rsmall\tB", "\"n\" ,city\nA,Reno\nB,Troy"} {
-		requireOutcome(t, input, ImportOptions{}, "error: the header may be line 1 or line 2")
-	}
-	for _, title := range []string{`Report "March"`, `Report "March",,`, ",Report,"} {
-		requireOutcome(t, title+"\nn,x,y\nA,1,2", ImportOptions{}, "A m:x=1 m:y=2")
-	}
-}
-
-func TestTitleOfSeveralCellsIsNoHeader(t *testing.T) {
-	for input, headerLine := range map[string]int{
-		"Report,March,\nn,x,y\nA,1,2":                    2,
-		"Report,,March\nn,x,y\nA,1,2":                    2,
-		"Date:;2024-03-01;\nCount:;1;\n;;\nn;x;y\nA;1;2": 4,
-		"Report,March,North\nid,x,y\nA,1,2":              2,
-	} {
-		requireOutcome(t, input, ImportOptions{}, "error: the header may be line 1 or line "+strconv.Itoa(headerLine))
-		requireOutcome(t, input, ImportOptions{HeaderLine: headerLine}, "A m:x=1 m:y=2")
-	}
-	requireOutcome(t, "n,x,\nA,b,c", ImportOptions{HeaderLine: 1}, "A m:column_3=c m:x=b")
-	requireOutcome(t, "n,x,\nA,1,c\nB,e,f", ImportOptions{}, "A m:column_3=c m:x=1|B m:column_3=f m:x=e")
-	requireOutcome(t, "n,x\nBoise,ID\nReno,NV", ImportOptions{}, "Boise m:x=ID|Reno m:x=NV")
 }
 
 func TestRepeatedTitleIsNoRow(t *testing.T) {
@@ -421,27 +317,4 @@ func TestRepeatedTitleAfterEmptyCellsIsNoRow(t *testing.T) {
 	options := ImportOptions{KeyTemplate: "id"}
 	requireOutcome(t, firstFile+",Report,April\nx,id,y\n2,B,2", options, "error: line 4: resembles a title")
 	requireOutcome(t, firstFile+",B,2\n3,Report,3", options, "A m:x=1 m:y=1|B m:y=2|Report m:x=3 m:y=3")
-}
-
-func TestColumnConvertedToUTCNeedsNoTimeZone(t *testing.T) {
-	for name, expected := range map[string]string{
-		"cet_to_utc": "1710513000 m:x=1", "time (CEST->UTC)": "1710513000 m:x=1",
-		"cet_to_utc-4": "error: pass --time-zone", "local time (not in UTC)": "error: pass --time-zone", "cet_not_to_utc": "error: pass --time-zone",
-	} {
-		requireOutcome(t, name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}"}, expected)
-	}
-}
-
-func TestColumnNameWithConversionToUTC(t *testing.T) {
-	for _, name := range []string{"cet_to_utc", "LocalToUtc", "CEST->UTC", "local_2_gmt", "time_cet_as_utc", "local time in UTC", "berlin_to_utc"} {
-		input, options := name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}", TimeZone: "UTC"}
-		requireOutcome(t, input, options, "1710513000 m:x=1")
-		options.TimeZone = "Europe/Berlin"
-		requireOutcome(t, input, options, "error: the column's name says UTC")
-		options.ShouldForceTimeZone = true
-		requireOutcome(t, input, options, "1710509400 m:x=1")
-	}
-	for _, name := range []string{"time in UTC-4", "valid_to_utc-04", "utc_to_local"} {
-		requireOutcome(t, name+",x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}", TimeZone: "America/New_York"}, "1710513000 m:x=1")
-	}
 }

@@ -29,7 +29,7 @@ func sortCells(cells []client.Cell) []client.Cell {
 }
 
 func setCells(mutation *client.Mutation, cells []client.Cell) {
-	mutation.AllowExpiredCells() // The summary counts them.
+	mutation.AllowExpiredCells() // retentionChecker has checked them.
 	for index := range cells {
 		cell := &cells[index]
 		mutation.SetAt(string(cell.Family), string(cell.Qualifier), cell.Timestamp, cell.Value)

@@ -2,8 +2,10 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -21,10 +23,17 @@ const (
 	quoteMask, invalidByte = "\xff", "\xfe"
 )
 
-func (o *ImportOptions) validateDialect() error {
-	if o.Quoting != "" && o.Quoting != QuotingCSV && o.Quoting != QuotingNone {
-		return fmt.Errorf("--quoting is %q, expected %s or %s", o.Quoting, QuotingCSV, QuotingNone)
+// delimiterDeclarationPattern matches the first line sep=; with which Excel is told the delimiter.
+var delimiterDeclarationPattern = regexp.MustCompile(`^"?(?i:sep)=([,;\t|])"?[,;\t| ]*[\r\n]`)
+
+// applyDelimiterDeclaration makes the delimiter that sample declares the default.
+func (o *ImportOptions) applyDelimiterDeclaration(sample []byte) {
+	if match := delimiterDeclarationPattern.FindSubmatch(sample); match != nil {
+		o.Delimiter, o.declarationLineCount = cmp.Or(o.Delimiter, string(match[1])), 1
 	}
+}
+
+func (o *ImportOptions) validateDialect() error {
 	if delimiter := o.listDelimiters(); o.Delimiter != "" && (len(delimiter) != 1 || !strings.Contains(delimiters, delimiter)) {
 		return fmt.Errorf(`--delimiter is %q, expected ",", ";", "|" or tab`, o.Delimiter)
 	}
@@ -47,8 +56,8 @@ func (o *ImportOptions) listDelimiters() string {
 }
 
 // findHeaderlessDelimiter returns the delimiter that gives the most of the first records one field per
-// column name, or fallback if none does. It refuses a tie that the options do not decide.
-func findHeaderlessDelimiter(sample []byte, fallback rune, options *ImportOptions) (rune, error) {
+// column name, or the first one if none does. It refuses a tie that the options do not decide.
+func findHeaderlessDelimiter(sample []byte, options *ImportOptions) (rune, error) {
 	var candidates []rune
 	bestCount := 1
 	for _, delimiter := range options.listDelimiters() {
@@ -67,7 +76,7 @@ func findHeaderlessDelimiter(sample []byte, fallback rune, options *ImportOption
 		}
 	}
 	if len(candidates) == 0 {
-		return fallback, nil
+		return rune(options.listDelimiters()[0]), nil
 	}
 	return selectDelimiter(candidates, options)
 }
@@ -85,7 +94,7 @@ func selectDelimiter(candidates []rune, options *ImportOptions) (rune, error) {
 	case len(candidates) == 2 && candidates[0] == ',' && options.HasDecimalComma:
 		return candidates[1], nil
 	case len(candidates) > 1:
-		return 0, fmt.Errorf("each of the delimiters %q gives one field per column name; pass --delimiter", candidates)
+		return 0, fmt.Errorf("each of the delimiters %q fits the column names; pass --delimiter", candidates)
 	default:
 		return candidates[0], nil
 	}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
 )
 
 // maxPreambleCount bounds the records that may precede a header.
@@ -25,11 +27,8 @@ type csvHeader struct {
 	names     []string
 	// fieldCount includes the empty fields after the last name.
 	fieldCount int
-	hasKey     bool
 	// hasPreamble is set if text precedes the header.
 	hasPreamble bool
-	// alternativeLine is 0, or an earlier line that may be the header, with this one as a row.
-	alternativeLine int
 	// titles are the cells of each earlier record that has at least two.
 	titles [][]string
 }
@@ -41,179 +40,114 @@ func newCSVParser(source io.Reader, delimiter rune) *csv.Reader {
 	return parser
 }
 
-// findHeader chooses the delimiter whose header is that of an export, or has the key's columns,
-// or else fits the records.
-func findHeader(sample []byte, mapper *recordMapper, options *ImportOptions) (best csvHeader, _ error) {
-	var candidates []csvHeader
-	_, keyErr := mapper.template.findColumns(mapper.addPartitionColumns(nil))
-	isKeyInPath := mapper.template != nil && keyErr == nil // The key then identifies no line as the header.
+// findHeader returns the first record that names the columns of the key and the timestamp. It refuses
+// an input that has such a record under several delimiters, unless options select one.
+func findHeader(sample []byte, mapper *recordMapper, options *ImportOptions) (csvHeader, error) {
+	var candidates []rune
+	var widest csvHeader
+	headers := map[rune]csvHeader{}
 	for _, delimiter := range options.listDelimiters() {
-		header := findHeaderWithDelimiter(sample, delimiter, 2, mapper, options)
-		header.hasKey = header.hasKey && !isKeyInPath
-		if header.hasKey && header.isOfExport() {
+		header, hasKey := findHeaderWithDelimiter(sample, delimiter, mapper, options)
+		if hasKey && header.isOfExport() {
 			return header, nil
+		} else if hasKey {
+			candidates, headers[delimiter] = append(candidates, delimiter), header
 		}
-		if (header.hasKey && !best.hasKey) || (header.hasKey == best.hasKey && countNames(header.names) > countNames(best.names)) {
-			best = header
-		}
-		if header.line != 0 {
-			candidates = append(candidates, header)
+		if countNames(header.names) > countNames(widest.names) {
+			widest = header
 		}
 	}
-	if best.line == 0 && isKeyInPath {
-		best = findHeaderWithDelimiter(sample, rune(options.listDelimiters()[0]), 1, mapper, options)
-		candidates = append(candidates, best)
-	}
-	if best.line == 0 && options.HeaderLine != 0 {
-		return best, fmt.Errorf("--header-line is %d, but no CSV header with a key column and a value column begins in that line", options.HeaderLine)
-	}
-	if best.line == 0 {
+	isKeyInPath := mapper.checkKeyColumns(nil) == nil
+	switch {
+	case len(candidates) > 0:
+		delimiter, err := selectDelimiter(candidates, options)
+		header := headers[delimiter]
+		if err == nil && options.KeyTemplate == "" && options.HeaderLine == 0 && len(header.names) == 2 && timeparse.CountLeadingDigits(header.names[1]) > 0 {
+			err = fmt.Errorf("line %d: %s may be the header, or a label and its value; pass --key or --header-line", header.line, formatNames(header.names))
+		}
+		return header, err
+	case isKeyInPath && widest.line != 0: // The file has one column.
+		return widest, nil
+	case widest.fieldCount >= 2:
+		return widest, &lineError{widest.line, cmp.Or(mapper.checkKeyColumns(widest.listUniqueNames()), errors.New("the header has no value column"))}
+	case options.HeaderLine != 0:
+		return widest, fmt.Errorf("--header-line is %d, but no CSV header with a key column and a value column begins in that line", options.HeaderLine)
+	default:
 		firstLine, _, _ := bytes.Cut(bytes.TrimSpace(sample), []byte("\n"))
-		return best, fmt.Errorf("found no CSV header with a key column and a value column; the input begins with %.64q", firstLine)
+		return widest, fmt.Errorf("found no CSV header with a key column and a value column; the input begins with %.64q; pass --key or --header-line if that is a title", firstLine)
 	}
-	if (mapper.template != nil && !isKeyInPath) || len(options.ColumnNames) > 0 {
-		return best, nil
-	}
-	delimiter, err := selectDelimiter(listFittingDelimiters(sample, best, candidates), options)
-	if err != nil {
-		return best, err
-	}
-	best = candidates[slices.IndexFunc(candidates, func(header csvHeader) bool { return header.delimiter == delimiter })]
-	if isKeyInPath && best.hasPreamble {
-		return best, fmt.Errorf("the header may be line %d or above it, because the key is only in directory names; pass --header-line or --delimiter", best.line)
-	}
-	best.hasKey = best.hasKey || isKeyInPath
-	const ambiguityFormat = "the header may be line %d or line %d; pass --key or --header-line"
-	if best.alternativeLine != 0 {
-		return best, fmt.Errorf(ambiguityFormat, best.alternativeLine, best.line)
-	}
-	if options.HeaderLine == 0 && findDefaultKeyColumn(best.names) < 0 {
-		if laterLine := best.findLaterHeaderLine(sample, options); laterLine != 0 {
-			return best, fmt.Errorf(ambiguityFormat, best.line, laterLine)
-		}
-	}
-	return best, nil
 }
 
-// splitLine returns the fields of a line of sample, with quotation marks as data.
-func splitLine(sample []byte, line int, delimiter rune) []string {
-	lines, text := bufio.NewReader(newRecordInput(bytes.NewReader(sample), sample)), ""
-	for range line {
-		text, _ = lines.ReadString('\n') // The last line may have no line end.
-	}
-	return strings.Split(text, string(delimiter))
-}
-
-// listFittingDelimiters returns the delimiter of best if that declares a key, or else those of the candidates
-// that fit the most records. It adds that of a candidate that may be the true header despite a title or bad lines.
-func listFittingDelimiters(sample []byte, best csvHeader, candidates []csvHeader) (fitting []rune) {
-	matchCounts, recordCounts := make([]int, len(candidates)), make([]int, len(candidates))
-	for index := range candidates {
-		matchCounts[index], recordCounts[index] = candidates[index].countMatchingRecords(sample)
-	}
-	isCommaLeading := candidates[0].delimiter == ',' && matchCounts[0] == slices.Max(matchCounts)
-	for index, header := range candidates {
-		isBest, fitsAllRecords := header.delimiter == best.delimiter, matchCounts[index] == recordCounts[index]
-		hasMostNames := !slices.ContainsFunc(candidates, func(other csvHeader) bool {
-			return other.delimiter != header.delimiter && countNames(other.names) >= countNames(header.names)
-		})
-		// A title can give another delimiter one more record.
-		isFitting := matchCounts[index] == slices.Max(matchCounts) || (fitsAllRecords && (hasMostNames || header.delimiter == '\t'))
-		// A footer or a short line can favor the comma too, which is common inside fields.
-		if isCommaLeading && matchCounts[index] >= 2 && 2*matchCounts[index] >= recordCounts[index] {
-			hasEnoughNames := countNames(header.names) >= countNames(candidates[0].names)
-			isFitting = isFitting || !header.hasPreamble || (hasEnoughNames && !strings.Contains(header.names[0], ","))
-		}
-		if best.hasKey {
-			isFitting = isBest || header.line < best.line
-		}
-		if isFitting {
-			fitting = append(fitting, header.delimiter)
-		}
-	}
-	return fitting
-}
-
-// countMatchingRecords counts the first records from the header on, and those with its number of fields.
-func (h *csvHeader) countMatchingRecords(sample []byte) (matchCount, recordCount int) {
-	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), h.delimiter)
-	for range 4 * maxPreambleCount {
-		record, err := parser.Read()
-		if err == io.EOF {
-			break
-		} else if err != nil {
-			recordCount += min(recordCount, 1) // It counts only below the header.
-			continue
-		}
-		if line, _ := parser.FieldPos(0); line < h.line || len(parseNames(record)) == 0 {
-			continue
-		}
-		recordCount++
-		if hasFieldCount(record, len(h.names)) || hasFieldCount(record, h.fieldCount) {
-			matchCount++
-		}
-	}
-	return matchCount, recordCount
-}
-
-// findHeaderWithDelimiter returns the first record with the template's columns.
-// Without a template, it is the first with two names, because a title has one. A later one
-// that has more names and declares a key is returned with an alternativeLine.
-func findHeaderWithDelimiter(sample []byte, delimiter rune, minNameCount int, mapper *recordMapper, options *ImportOptions) (first csvHeader) {
-	template := mapper.template
+// findHeaderWithDelimiter returns the header, or else the record with the most names. Only the names in --key
+// distinguish a header from a title or a row. Without that option, the header can follow only titles of one cell.
+func findHeaderWithDelimiter(sample []byte, delimiter rune, mapper *recordMapper, options *ImportOptions) (widest csvHeader, hasKey bool) {
 	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), delimiter)
-	hasPreamble, maxNameCount := false, 0
-	var earlierRecords [][]string
-	// Either may be a header, although it has no two names. The key of unnamedIndexLines is the number of fields.
-	malformedLine, unnamedIndexLines := 0, map[int]int{}
+	isKeyInPath := mapper.checkKeyColumns(nil) == nil
+	header := csvHeader{delimiter: delimiter}
 	for range max(maxPreambleCount, options.HeaderLine) {
 		record, err := parser.Read()
 		if err == io.EOF {
 			break
 		}
-		line := 0
-		if err == nil {
-			line, _ = parser.FieldPos(0)
+		header.line, header.names, header.fieldCount = 0, nil, 0
+		if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
+			header.line = parseErr.StartLine
+		} else if err == nil {
+			header.line, _ = parser.FieldPos(0)
+			header.names, header.fieldCount = parseNames(options.unmaskQuotes(record)), len(record)
 		}
-		names := parseNames(options.unmaskQuotes(record))
-		nameCount, titles := countNames(names), earlierRecords
-		if nameCount >= 2 && len(earlierRecords) < maxPreambleCount {
-			earlierRecords = append(earlierRecords, names)
-		}
-		if options.HeaderLine != 0 && line != options.HeaderLine {
+		if err == nil && (len(header.names) == 0 || header.line <= options.declarationLineCount) {
 			continue
 		}
-		hasEnoughNames := nameCount >= minNameCount || (options.HeaderLine != 0 && nameCount > 0 && len(record) >= minNameCount)
-		if isKeyOnly := slices.Equal(names, []string{keyColumnName}); err == nil && (hasEnoughNames || isKeyOnly) {
-			header := csvHeader{delimiter: delimiter, line: line, names: names, fieldCount: len(record), hasPreamble: hasPreamble, titles: titles}
-			if template == nil {
-				header.alternativeLine = cmp.Or(malformedLine, unnamedIndexLines[len(names)])
-				header.hasKey = findDefaultKeyColumn(names) >= 0 && nameCount > countNames(first.names)
-				if header.hasKey && first.line != 0 { // It may be a row with excess fields, or below a header with an empty name.
-					resemblesRow := nameCount <= maxNameCount && header.hasNumber()
-					hasUnnamedIndex := len(first.names) >= len(names) && first.names[0] == ""
-					header.hasKey, header.alternativeLine = !resemblesRow || !hasUnnamedIndex, first.line
-				}
-				maxNameCount = max(maxNameCount, nameCount)
-			} else {
-				_, err := template.findColumns(mapper.addPartitionColumns(header.listUniqueNames()))
-				header.hasKey = err == nil
+		if options.HeaderLine == 0 || header.line == options.HeaderLine {
+			isWideEnough := header.fieldCount >= 2 && (len(header.names) >= 2 || options.HeaderLine != 0) || slices.Equal(header.names, []string{keyColumnName})
+			if isWideEnough && mapper.checkKeyColumns(header.listUniqueNames()) == nil {
+				return header, true
 			}
-			if header.hasKey {
-				return header
+			if countNames(header.names) > countNames(widest.names) {
+				widest = header
 			}
-			if first.line == 0 || (template != nil && nameCount > countNames(first.names)) {
-				first = header
+			if isKeyInPath || (options.KeyTemplate == "" && (len(header.names) > 1 || hasSeveralCells(sample, header.line))) {
+				break
 			}
-		} else if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError &&
-			(len(record) > 0 || countNames(parseNames(splitLine(sample, parseErr.StartLine, delimiter))) >= 2) {
-			malformedLine = parseErr.StartLine
-		} else if len(names) >= 2 {
-			unnamedIndexLines[len(names)] = line
 		}
-		hasPreamble = hasPreamble || nameCount > 0 || err != nil
+		if header.hasPreamble = true; countNames(header.names) >= 2 && len(header.titles) < maxPreambleCount {
+			header.titles = append(header.titles, header.names)
+		}
 	}
-	return first
+	return widest, false
+}
+
+// hasSeveralCells reports whether a line of sample has text after any of the delimiters.
+func hasSeveralCells(sample []byte, line int) bool {
+	lines, text := bufio.NewReader(newRecordInput(bytes.NewReader(sample), sample)), ""
+	for range line {
+		text, _ = lines.ReadString('\n') // The last line may have no line end.
+	}
+	return strings.ContainsAny(strings.TrimRight(text, delimiters+" \r\n"), delimiters)
+}
+
+// checkTitlesAreNoRows refuses records above the header that have its width and are valid rows,
+// if their key has an integer or a time, or if they have several numbers.
+func (h *csvHeader) checkTitlesAreNoRows(mapper *recordMapper) error {
+	mapper = mapper.cloneMapper(func(string) {})
+	isKeyTyped, numberCount := slices.ContainsFunc(mapper.template, func(part keyPart) bool { return part.width > 0 }), 0
+	for _, title := range h.titles {
+		if len(title) != len(h.names) {
+			continue
+		}
+		fields := make([]field, len(mapper.names))
+		for index, text := range title {
+			fields[index] = field{text: text, isPresent: text != ""}
+			if _, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil {
+				numberCount++
+			}
+		}
+		if _, err := mapper.buildRow(fields, 0); err == nil && (isKeyTyped || numberCount >= 2) {
+			return fmt.Errorf("%s is above the header in line %d, but may be a row; --header-line %[2]d skips the lines above it", formatNames(title), h.line)
+		}
+	}
+	return nil
 }
 
 // isOfExport reports whether line 1 is key and FAMILY:QUALIFIER names.
@@ -298,20 +232,4 @@ func countNames(names []string) (count int) {
 		}
 	}
 	return count
-}
-
-func (h *csvHeader) hasNumber() bool {
-	return slices.ContainsFunc(h.names, func(name string) bool {
-		_, err := strconv.ParseFloat(strings.Replace(name, ",", ".", 1), 64)
-		return err == nil
-	})
-}
-
-// checkIsNotData refuses a header that is probably the first row of an input
-// without one, because that row would be lost.
-func (h *csvHeader) checkIsNotData(options *ImportOptions) error {
-	if !h.hasKey && options.HeaderLine == 0 && h.hasNumber() {
-		return errors.New("the header " + formatNames(h.names) + " has a number; pass --columns if the input has no header, or --key if it has")
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -19,6 +20,9 @@ import (
 
 var errNotUTF8 = errors.New("text is not UTF-8; save the file as UTF-8, or pass --encoding, such as --encoding windows-1252")
 
+// totalsLabelPattern matches only texts that begin with G, S or T, which findTotalsLabel tests first.
+var totalsLabelPattern = regexp.MustCompile(`^(?i:(grand |sub-?)?totals?|sum|(gesamt)?summe|gesamt|totaal|totale|total général) ?:?$`)
+
 // csvReader reads one row per record below the header.
 type csvReader struct {
 	// chunks is nil in the reader of one chunk.
@@ -30,34 +34,35 @@ type csvReader struct {
 	options *ImportOptions
 
 	// skippedLineCount is the number of earlier lines that parser has not read.
-	line, skippedLineCount                                int
-	fields                                                []field
-	hasWarnedOfComma, hasWarnedOfTotal, hasWarnedOfHeader bool
-	numbers                                               *decimalCommaConverter
-	// needsNameWarning is set for a renamed column until its first value.
-	needsNameWarning []bool
+	line, skippedLineCount              int
+	fields                              []field
+	hasWarnedOfComma, hasWarnedOfHeader bool
+	numbers                             *decimalCommaConverter
+	// refusesValue is set for a value column with a generated name that the options do not permit.
+	refusesValue []bool
 }
 
-func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options *ImportOptions) (*csvReader, error) {
+func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options *ImportOptions) (_ *csvReader, err error) {
+	options.applyDelimiterDeclaration(sample)
 	if options.Quoting == QuotingNone {
 		source, sample = quoteMaskingReader{source}, maskQuotes(bytes.Clone(sample))
 	}
-	header, err := findHeader(sample, mapper, options)
-	if err != nil {
-		return nil, err
-	}
+	header := csvHeader{line: options.declarationLineCount, names: options.ColumnNames}
 	if len(options.ColumnNames) > 0 {
-		delimiter, cause := findHeaderlessDelimiter(sample, header.delimiter, options)
-		if cause != nil {
-			return nil, cause
-		}
-		header = csvHeader{delimiter: delimiter, names: options.ColumnNames}
-		err = mapper.setNames(header.listUniqueNames())
-	} else if cause := cmp.Or(header.checkIsNotData(options), mapper.setNames(header.listUniqueNames())); cause != nil {
-		err = &lineError{header.line, cause}
+		header.delimiter, err = findHeaderlessDelimiter(sample, options)
+	} else {
+		header, err = findHeader(sample, mapper, options)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if err := mapper.setNames(header.listUniqueNames()); err != nil {
+		return nil, &lineError{max(header.line, 1), err}
+	}
+	if options.HeaderLine == 0 {
+		if err := header.checkTitlesAreNoRows(mapper); err != nil {
+			return nil, err
+		}
 	}
 	if header.hasPreamble {
 		options.ReportWarning(fmt.Sprintf("the header is line %d; the text above it is not imported", header.line))
@@ -69,7 +74,8 @@ func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options
 		chunks: chunks, input: input, parser: parser, header: header, mapper: mapper, options: options, numbers: newDecimalCommaConverter(len(mapper.names)),
 	}
 	for index, name := range mapper.names {
-		reader.needsNameWarning = append(reader.needsNameWarning, index >= len(header.names) || name != header.names[index])
+		isGenerated := index >= len(header.names) || name != header.names[index]
+		reader.refusesValue = append(reader.refusesValue, isGenerated && mapper.columns[index].Family != nil && !options.ShouldGenerateNames)
 	}
 	return reader, nil
 }
@@ -81,8 +87,8 @@ func (r *csvReader) cloneForChunk(chunk *csvChunk, mapper *recordMapper) *csvRea
 	input := &recordInput{source: bytes.NewReader(chunk.text)}
 	return &csvReader{
 		input: input, parser: newFieldParser(input, r.header.delimiter), header: r.header, mapper: mapper, options: r.options,
-		skippedLineCount: chunk.precedingLineCount, hasWarnedOfComma: r.hasWarnedOfComma, hasWarnedOfTotal: r.hasWarnedOfTotal,
-		hasWarnedOfHeader: r.hasWarnedOfHeader, numbers: &numbers, needsNameWarning: slices.Clone(r.needsNameWarning),
+		skippedLineCount: chunk.precedingLineCount, hasWarnedOfComma: r.hasWarnedOfComma,
+		hasWarnedOfHeader: r.hasWarnedOfHeader, numbers: &numbers, refusesValue: r.refusesValue,
 	}
 }
 
@@ -111,12 +117,14 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 		if err == nil {
 			result, err = r.mapper.buildRow(r.fields, r.line)
 		}
+		if label := r.findTotalsLabel(record, err != nil); label != "" && r.options.OnTotals == PolicySkip {
+			r.mapper.reportWarning(fmt.Sprintf("line %d begins with %q, and is not imported", r.line, label))
+			continue
+		} else if label != "" && r.options.OnTotals != PolicyImport {
+			err = fmt.Errorf("begins with %q, so it may hold totals; pass --on-totals %s, or --on-totals %s if it is a row", label, PolicySkip, PolicyImport)
+		}
 		if err != nil {
 			return result, r.line, &lineError{r.line, err}
-		}
-		if name := r.mapper.names[0]; r.mapper.columns[0].Family == nil && name != keyColumnName && !r.hasWarnedOfTotal && isTotalLabel(record[0]) {
-			r.hasWarnedOfTotal = true
-			r.mapper.reportWarning(fmt.Sprintf("line %d: %.64q is %q, so the line may hold totals; it is imported as row %.64q", r.line, name, record[0], result.Key))
 		}
 		return result, r.line, nil
 	}
@@ -161,7 +169,7 @@ func (r *csvReader) checkRepeatedHeader(record []string) (bool, error) {
 			formatNames(names), formatNames(header))
 	}
 	if indexes := r.mapper.keyIndexes; len(indexes) == 1 && indexes[0] < min(len(names), len(header)) && record[indexes[0]] == header[indexes[0]] {
-		r.mapper.reportWarning(fmt.Sprintf("line %d: the key is the name of its column, so the line may be a header; it is imported as a row", r.line))
+		return false, errors.New("has the name of the key column as its key, so it may be a second header; pass --single-header if it is a row")
 	}
 	return false, nil
 }
@@ -180,13 +188,18 @@ func (r *csvReader) hasKeyNames(record []string) (hasNames bool) {
 	return hasNames
 }
 
-func isTotalLabel(text string) bool {
-	switch strings.TrimSuffix(text, ":") {
-	case "Total", "TOTAL", "Totals", "Grand Total", "Sum", "Summe", "Gesamt", "Totaal", "Totale":
-		return true
-	default:
-		return false
+// findTotalsLabel returns the first nonempty field of record if that is a word for totals, and is in a column
+// of the key or in a record that is no valid row. In a value column, the word can name a register.
+func (r *csvReader) findTotalsLabel(record []string, isInvalid bool) string {
+	index := slices.IndexFunc(record, func(text string) bool { return text != "" })
+	label := strings.TrimSpace(record[index])
+	if label == "" || !strings.Contains("TtSsGg", label[:1]) || !totalsLabelPattern.MatchString(label) || r.header.isOfExport() {
+		return ""
 	}
+	if isInvalid || slices.Contains(r.mapper.keyIndexes, index) {
+		return label
+	}
+	return ""
 }
 
 // readRecord returns the next record below the header, and sets line.
@@ -225,8 +238,12 @@ func (r *csvReader) readRecord() ([]string, error) {
 
 func (r *csvReader) parseFields(record []string) error {
 	nameCount, fieldCount := len(r.header.names), min(len(record), len(r.mapper.names))
-	if len(record) < nameCount || countNames(parseNames(record[fieldCount:])) > 0 {
-		return fmt.Errorf("has %s, expected the %d of the header %s", english.Plural(len(record), "field", ""), nameCount, formatNames(r.header.names))
+	if isShort := len(record) < nameCount; (isShort && !r.options.AllowsShortLines) || countNames(parseNames(record[fieldCount:])) > 0 {
+		err := fmt.Errorf("has %s, expected the %d of the header %s", english.Plural(len(record), "field", ""), nameCount, formatNames(r.header.names))
+		if isShort {
+			err = fmt.Errorf("%w; pass --allow-short-lines if lines omit their last fields where those are empty", err)
+		}
+		return err
 	}
 	r.fields = append(r.fields[:0], make([]field, len(r.mapper.names))...)
 	for index, text := range record[:fieldCount] {
@@ -237,9 +254,8 @@ func (r *csvReader) parseFields(record []string) error {
 		if !utf8.ValidString(text) {
 			return errNotUTF8
 		}
-		if r.needsNameWarning[index] && text != "" {
-			r.needsNameWarning[index] = false
-			r.mapper.reportWarning(fmt.Sprintf("column %d has an empty or repeated name, and is imported as %.64q", index+1, r.mapper.names[index]))
+		if r.refusesValue[index] && text != "" {
+			return contradictionError{fmt.Errorf("column %d has the value %.64q, but an empty or repeated name; --generate-names imports it as %.64q", index+1, text, r.mapper.names[index])}
 		}
 		switch {
 		case r.mapper.columns[index].Family == nil:

@@ -16,6 +16,10 @@ const nullPartitionValue = "__HIVE_DEFAULT_PARTITION__"
 
 var copyNamePattern = regexp.MustCompile(`(?i)(~|^#.*#|\.(bak|backup|old|orig|save|tmp|temp|part|partial|filepart|crdownload|download|_copying_))$`)
 
+// metadataNamePattern matches the files and directories that Spark, Hive, Git and desktops add to a data set.
+var metadataNamePattern = regexp.MustCompile(`^(_SUCCESS|_temporary|_(common_|spark_)?metadata|_(started|committed)_\w+|\.(spark|hive)-staging.*|` +
+	`[._].*\.crc|__MACOSX|\._.*|\.DS_Store|\.git(keep|ignore|attributes)?|\.~lock\..*#)$`)
+
 // partitionColumn is a column whose value for a whole file is in a directory name such as meter=42.
 type partitionColumn struct {
 	name  string
@@ -46,24 +50,40 @@ func appendPartitionColumns(columns []partitionColumn, path string, isStored boo
 	return columns
 }
 
-// isMetadataName reports whether a file or directory is one that readers of data sets ignore,
-// such as _SUCCESS, _temporary or .part-0.crc.
-func isMetadataName(name string) bool {
+// isHiddenName reports whether name begins with . or _, and is no column such as _day=1.
+func isHiddenName(name string) bool {
 	return (strings.HasPrefix(name, ".") && name != "..") || (strings.HasPrefix(name, "_") && !strings.Contains(name, "="))
+}
+
+// isSkippedName reports whether a file or directory of a data set is skipped without a message.
+func (o *ImportOptions) isSkippedName(name string) bool {
+	return metadataNamePattern.MatchString(name) || (o.OnHiddenFile == PolicySkip && isHiddenName(name))
+}
+
+// selectFile reports whether to import the file that has the path names inside a data set. label identifies it in messages.
+func (o *ImportOptions) selectFile(label string, names []string) (bool, error) {
+	switch name := names[len(names)-1]; {
+	case slices.ContainsFunc(names, o.isSkippedName):
+		return false, nil
+	case isDocumentName(name):
+		o.ReportWarning(label + " is not imported, because its extension is that of a document or a checksum")
+		return false, nil
+	case o.OnHiddenFile != PolicyImport && slices.ContainsFunc(names, isHiddenName):
+		return false, fmt.Errorf("%s may be data or a temporary file, because a name in its path begins with . or _; pass --on-hidden-file %s or %s", label, PolicyImport, PolicySkip)
+	case copyNamePattern.MatchString(name):
+		return false, fmt.Errorf("%s may be an outdated or incomplete copy of a file; remove it, or import it as an argument of its own", label)
+	default:
+		return true, nil
+	}
 }
 
 // isDocumentName reports whether name has the extension of a description or a checksum, which accompany data files.
 func isDocumentName(name string) bool {
 	_, _, extension := parseFileName(name)
-	return slices.Contains(strings.Fields(".md .rst .pdf .htm .html .doc .docx .png .jpg .jpeg .svg .crc .md5 .sha1 .sha256 .sha512 .sig .asc"), extension)
-}
-
-// checkIsNotCopy refuses a file of a data set that is named like a backup or an unfinished download.
-func checkIsNotCopy(path string) error {
-	if copyNamePattern.MatchString(filepath.Base(path)) {
-		return fmt.Errorf("%s may be an outdated or incomplete copy of a file; remove it, or import it as an argument of its own", path)
+	if extension == ".asc" { // It is also the extension of text exports.
+		return dataExtensionPattern.MatchString(name[:len(name)-len(extension)])
 	}
-	return nil
+	return slices.Contains(strings.Fields(".md .rst .pdf .htm .html .doc .docx .png .jpg .jpeg .svg .crc .md5 .sha1 .sha256 .sha512 .sig"), extension)
 }
 
 // checkIsNotTableLog refuses the log or the metadata of a table format.
@@ -100,8 +120,8 @@ func checkIsOutsideTable(path string) error {
 
 // ListSources returns the file at path, or the data files below that directory in the order
 // of their names, and their total size.
-func ListSources(path string, reportWarning func(string)) ([]Source, int64, error) {
-	lister := sourceLister{reportWarning: reportWarning}
+func ListSources(path string, options *ImportOptions) ([]Source, int64, error) {
+	lister := sourceLister{options: options}
 	info, err := os.Stat(path)
 	if err == nil {
 		err = checkIsOutsideTable(path)
@@ -111,7 +131,7 @@ func ListSources(path string, reportWarning func(string)) ([]Source, int64, erro
 	case !info.IsDir():
 		lister.addFile(path, info, appendPartitionColumns(nil, filepath.Dir(path), false))
 	default:
-		err = lister.addDirectory(path, appendPartitionColumns(nil, path, false))
+		err = lister.addDirectory(path, nil, appendPartitionColumns(nil, path, false))
 	}
 	if err == nil && len(lister.sources) == 0 {
 		err = fmt.Errorf("directory %s has no CSV, JSON Lines or Parquet file", path)
@@ -120,9 +140,9 @@ func ListSources(path string, reportWarning func(string)) ([]Source, int64, erro
 }
 
 type sourceLister struct {
-	reportWarning func(string)
-	sources       []Source
-	totalBytes    int64
+	options    *ImportOptions
+	sources    []Source
+	totalBytes int64
 }
 
 func (l *sourceLister) addFile(path string, info os.FileInfo, columns []partitionColumn) {
@@ -130,7 +150,8 @@ func (l *sourceLister) addFile(path string, info os.FileInfo, columns []partitio
 	l.sources = append(l.sources, Source{Name: path, Open: func() (io.ReadCloser, error) { return os.Open(path) }, partitionColumns: columns})
 }
 
-func (l *sourceLister) addDirectory(directory string, columns []partitionColumn) error {
+// addDirectory adds the files below directory, which has the path parentNames inside the data set.
+func (l *sourceLister) addDirectory(directory string, parentNames []string, columns []partitionColumn) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
@@ -139,19 +160,20 @@ func (l *sourceLister) addDirectory(directory string, columns []partitionColumn)
 		name, path := entry.Name(), filepath.Join(directory, entry.Name())
 		if err := checkIsNotTableLog(path); err != nil {
 			return err
-		} else if isMetadataName(name) {
+		} else if l.options.isSkippedName(name) {
 			continue
 		}
+		names := append(slices.Clip(parentNames), name)
 		info, err := os.Stat(path) // It follows a symbolic link.
 		switch {
 		case err != nil:
 		case info.IsDir():
-			err = l.addDirectory(path, appendPartitionColumns(columns, name, true))
-		case isDocumentName(name):
-			l.reportWarning(path + " is not imported, because its extension is that of a document or a checksum")
+			err = l.addDirectory(path, names, appendPartitionColumns(columns, name, true))
 		default:
-			l.addFile(path, info, columns)
-			err = checkIsNotCopy(path)
+			var isSelected bool
+			if isSelected, err = l.options.selectFile(path, names); isSelected {
+				l.addFile(path, info, columns)
+			}
 		}
 		if err != nil {
 			return err

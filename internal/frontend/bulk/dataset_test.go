@@ -36,7 +36,7 @@ func TestDirectoryNamesAreColumns(t *testing.T) {
 		"meter=3":                 {"3#1710513000 m:kwh=3 m:site=d"},
 		"meter=3/site=d/part.csv": {"3#1710513000 m:kwh=3"},
 	} {
-		sources, _, err := ListSources(filepath.Join(directory, path), func(message string) { require.Contains(t, message, "README.md is not imported") })
+		sources, _, err := ListSources(filepath.Join(directory, path), &ImportOptions{ReportWarning: func(message string) { require.Contains(t, message, "README.md is not imported") }})
 		require.NoError(t, err)
 		rows, _, err := parseSources(ImportOptions{KeyTemplate: "{meter}#{time:unix}"}, sources...)
 		require.NoError(t, err, path)
@@ -53,7 +53,7 @@ func TestDirectoryWithoutPlainDataIsRefused(t *testing.T) {
 		"a.csv.bak": "outdated or incomplete copy",
 		"_SUCCESS":  "has no CSV", "_delta_log/0.json": "deleted rows", "metadata/v1.metadata.json": "deleted rows",
 	} {
-		_, _, err := ListSources(writeDataSet(t, map[string]string{name: ""}), nil)
+		_, _, err := ListSources(writeDataSet(t, map[string]string{name: ""}), &ImportOptions{})
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }

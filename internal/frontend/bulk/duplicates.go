@@ -29,12 +29,14 @@ type cellAssignment struct {
 }
 
 // duplicateChecker counts the keys of records in key order, and finds lines that
-// give one cell different values. A record whose key is unique is not decoded.
+// give one cell different values. It passes each distinct cell to retention, unless its
+// key has one record whose cells are all kept.
 type duplicateChecker struct {
 	allowsConflicts bool
 	fileNames       []string
 	keyCount        int64
 	hasRepeatedCell bool
+	retention       retentionChecker
 
 	key []byte
 	// firstRecord is the first record of key, and empty once assignments has its cells.
@@ -50,22 +52,29 @@ func (c *duplicateChecker) checkRecord(record []byte, from spool.Origin) error {
 	if key := row.GetRecordKey(record); !bytes.Equal(key, c.key) {
 		c.keyCount++
 		c.key, c.firstRecord, c.firstOrigin = append(c.key[:0], key...), append(c.firstRecord[:0], record...), from
-		return nil
-	}
-	if c.allowsConflicts && c.hasRepeatedCell {
-		return nil
-	}
-	if len(c.firstRecord) > 0 {
-		if c.assignments == nil || len(c.assignments) > maxReusedMapLength {
-			c.assignments = map[xxh3.Uint128]cellAssignment{}
-		}
-		clear(c.assignments)
-		if err := c.assignCells(c.firstRecord, c.firstOrigin); err != nil {
+		if _, err := spool.DecodeRecord(record, &c.decoded); err != nil || c.retention.keepsAllCells(c.decoded.Cells) {
 			return err
 		}
-		c.firstRecord = c.firstRecord[:0]
+		return c.assignFirstRecord()
+	}
+	if err := c.assignFirstRecord(); err != nil {
+		return err
 	}
 	return c.assignCells(record, from)
+}
+
+func (c *duplicateChecker) assignFirstRecord() error {
+	record := c.firstRecord
+	if len(record) == 0 {
+		return nil
+	}
+	if c.assignments == nil || len(c.assignments) > maxReusedMapLength {
+		c.assignments, c.retention.columns = map[xxh3.Uint128]cellAssignment{}, map[xxh3.Uint128]versionCounts{}
+	}
+	clear(c.assignments)
+	clear(c.retention.columns)
+	c.firstRecord = record[:0]
+	return c.assignCells(record, c.firstOrigin)
 }
 
 func (c *duplicateChecker) assignCells(record []byte, from spool.Origin) error {
@@ -76,12 +85,16 @@ func (c *duplicateChecker) assignCells(record []byte, from spool.Origin) error {
 	var conflictOrigin spool.Origin
 	for index := range c.decoded.Cells {
 		cell := &c.decoded.Cells[index]
-		c.cellName = binary.AppendVarint(row.AppendBytes(row.AppendBytes(c.cellName[:0], cell.Family), cell.Qualifier), cell.Timestamp)
+		columnName := row.AppendBytes(row.AppendBytes(c.cellName[:0], cell.Family), cell.Qualifier)
+		c.cellName = binary.AppendVarint(columnName, cell.Timestamp)
 		nameHash, valueHash := xxh3.Hash128(c.cellName), xxh3.Hash128(cell.Value)
 		first, found := c.assignments[nameHash]
 		c.hasRepeatedCell = c.hasRepeatedCell || found
 		if !found {
 			c.assignments[nameHash] = cellAssignment{valueHash, from}
+			if err := c.retention.addVersion(columnName, cell); err != nil {
+				return fmt.Errorf("%s: line %d: column %.64q of row %.64q %w", c.fileNames[from.GetFileIndex()], from.GetLine(), appendColumnName(nil, cell), c.key, err)
+			}
 		} else if first.valueHash != valueHash && !c.allowsConflicts {
 			conflictOrigin, conflicts = cmp.Or(conflictOrigin, first.origin), append(conflicts, cell)
 		}

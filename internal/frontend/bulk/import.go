@@ -1,11 +1,21 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/kobalt-grid/regiondb/client"
+)
+
+// The values of ImportOptions.OnTotals and ImportOptions.OnHiddenFile.
+const (
+	PolicyError  = "error"
+	PolicySkip   = "skip"
+	PolicyImport = "import"
 )
 
 // ImportOptions configure Import. Only ReportWarning is required.
@@ -26,13 +36,22 @@ type ImportOptions struct {
 	Quoting string
 	// HasSingleHeader reads every CSV line below the header as a row, even if it resembles a header.
 	HasSingleHeader bool
+	// AllowsShortLines reads the fields that a CSV line lacks at its end as empty.
+	AllowsShortLines bool
+	// ShouldGenerateNames imports the CSV columns whose names are empty or repeated.
+	ShouldGenerateNames bool
+	// OnTotals applies to a CSV line that begins with a word such as Total, and OnHiddenFile to a file
+	// of a data set whose path has a name that begins with . or _. The default is PolicyError.
+	OnTotals, OnHiddenFile string
+	// AcceptsExpiredCells and AcceptsDroppedVersions permit cells that their family's TTL or version limit hides.
+	AcceptsExpiredCells, AcceptsDroppedVersions bool
 	// KeyTemplate builds each key from columns, as in {meter_id:10}#{time:unix}.
 	KeyTemplate string
 	// Family receives the columns whose names have no family.
 	Family string
-	// TimeZone is the IANA zone of times without an offset. The default is UTC, with a warning.
+	// TimeZone is the zone of times without an offset, which otherwise need a column whose name says UTC.
 	TimeZone string
-	// ShouldForceTimeZone applies TimeZone also to a column whose name says UTC.
+	// ShouldForceTimeZone applies TimeZone also to a column whose name has another offset.
 	ShouldForceTimeZone bool
 	// AmbiguousTime is AmbiguousTimeEarlier or AmbiguousTimeLater. It applies to a repeated local
 	// time that the order of the lines does not decide, which is otherwise an error.
@@ -76,6 +95,25 @@ type ImportOptions struct {
 
 	// partitionColumns are those of the current file.
 	partitionColumns []partitionColumn
+	// declarationLineCount is 1 if the current file begins with a line such as sep=;.
+	declarationLineCount int
+}
+
+func (o *ImportOptions) validateChoices() error {
+	checkChoice := func(flag, value string, choices ...string) error {
+		if value != "" && !slices.Contains(choices, value) {
+			return fmt.Errorf("--%s is %q, expected %s", flag, value, strings.Join(choices, " or "))
+		}
+		return nil
+	}
+	return cmp.Or(
+		checkChoice("on-duplicate", o.OnDuplicate, OnDuplicateError, OnDuplicateLast),
+		checkChoice("on-totals", o.OnTotals, PolicyError, PolicySkip, PolicyImport),
+		checkChoice("on-hidden-file", o.OnHiddenFile, PolicyError, PolicySkip, PolicyImport),
+		checkChoice("ambiguous-time", o.AmbiguousTime, AmbiguousTimeEarlier, AmbiguousTimeLater),
+		checkChoice("quoting", o.Quoting, QuotingCSV, QuotingNone),
+		o.validateDialect(),
+	)
 }
 
 // hasKeyOrTimestampColumn reports whether even an input in the form of an export is read as columns.
@@ -92,6 +130,8 @@ type ImportResult struct {
 	EmptyLineCount int64
 	// ExpiredCellCount is the number of cells that are older than their family's TTL.
 	ExpiredCellCount int64
+	// DroppedVersionCount is the number of cells beyond their family's version limit.
+	DroppedVersionCount int64
 	// FirstKey lets the user confirm the key template.
 	FirstKey []byte
 	// ResumedRowCount is the number of rows that an interrupted bulk import had committed.
@@ -100,8 +140,7 @@ type ImportResult struct {
 
 // addResult adds what the parse of later lines has counted.
 func (r *ImportResult) addResult(later ImportResult) {
-	r.LineCount, r.ExpiredCellCount = r.LineCount+later.LineCount, r.ExpiredCellCount+later.ExpiredCellCount
-	r.EmptyLineCount += later.EmptyLineCount
+	r.LineCount, r.EmptyLineCount = r.LineCount+later.LineCount, r.EmptyLineCount+later.EmptyLineCount
 	if r.FirstKey == nil {
 		r.FirstKey = later.FirstKey
 	}

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"fmt"
@@ -112,7 +113,7 @@ func TestFileVariantsGiveSameRows(t *testing.T) {
 			`{"site":null, "kwh":"1234.25", "time":1706691600000, "meter_id":"7"}`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testCase.options.KeyTemplate = meterKey
+			testCase.options.KeyTemplate, testCase.options.TimeZone = meterKey, cmp.Or(testCase.options.TimeZone, "UTC")
 			rows, _, err := parseInput(testCase.input, testCase.options)
 			require.NoError(t, err)
 			require.Equal(t, listCleanRows(), rows)
@@ -122,16 +123,16 @@ func TestFileVariantsGiveSameRows(t *testing.T) {
 
 func TestKeyTemplatesAndDefaults(t *testing.T) {
 	for _, testCase := range []struct{ template, input, expectedRow string }{
-		{"", "Sites,,\nname,city\na,'s-Hertogenbosch", "a m:city='s-Hertogenbosch"},
+		{"", "Sites,,\nid,city\na,'s-Hertogenbosch", "a m:city='s-Hertogenbosch"},
 		{"id", "Details,,Values\nid,name,kwh\na,b,1", "a m:kwh=1 m:name=b"},
-		{"", "name,value\nid,1", "id m:value=1"},
+		{"name", "name,value\nid,1", "id m:value=1"},
 		{"", "m:x;ID\n1;a", "a m:x=1"},
-		{"", `{"name":"a","tags":[1, 2],"note":""}`, "a m:note= m:tags=[1, 2]"},
+		{"", `{"id":"a","tags":[1, 2],"note":""}`, "a m:note= m:tags=[1, 2]"},
 		{"", `{"cells": [{"value": "MQ==", "qualifier": "eA==", "family": "m"}], "key": "YQ=="}`, "a m:x=1"},
 		{"b", "a,b\n1,2", "2 m:a=1"},
 		{"r/{day+clock:unixms}/end", "day,clock,x\n1970-01-01,00:00:01.5,1", "r/0000000001500/end m:x=1"},
 	} {
-		rows, _, err := parseInput(testCase.input, ImportOptions{KeyTemplate: testCase.template})
+		rows, _, err := parseInput(testCase.input, ImportOptions{KeyTemplate: testCase.template, TimeZone: "UTC"})
 		require.NoError(t, err, testCase.input)
 		require.Equal(t, []string{testCase.expectedRow}, rows)
 	}
@@ -147,7 +148,8 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{meterKey, header + "1,2024-01-01 00:00:00.5,5", "more precise"},
 		{meterKey, header + "1,2024-10-27 02:30,5", "line 2: local time 2024-10-27 02:30:00 occurs twice"},
 		{meterKey, header + "1,2024-03-31 02:30,5", "does not occur in Europe/Berlin"},
-		{meterKey, header + "\nTotal,,5", `line 3: meter_id "Total" is not a non-negative integer`},
+		{meterKey, header + "\nTotal,,5", `line 3: begins with "Total"`},
+		{meterKey, header + "\nAll,,5", `line 3: meter_id "All" is not a non-negative integer`},
 		{meterKey, header + "1.23E+09,2024-01-01,5", "plain digits"},
 		{meterKey, header + "12345678901,2024-01-01,5", "needs 11 digits"},
 		{meterKey, header + ",2024-01-01,5", `line 2: column "meter_id" is empty`},
@@ -163,8 +165,8 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{meterKey, "meter_id,time\n1,2024-01-01", "line 2: row \"0000000001#1704063600\" has no column besides"},
 		{"{a:x}", header, `format "x"`},
 		{"{a", header, "unmatched brace"},
-		{"", header + "1,2024-01-01,5\n1,2024-01-02,6", `line 3: column "m:kwh" of row "1" is "6", but has another value in line 2; also different: ["m:time"]`},
-		{"", "1,2024-01-01,5\n", "line 1: the header"},
+		{"meter_id", header + "1,2024-01-01,5\n1,2024-01-02,6", `line 3: column "m:kwh" of row "1" is "6", but has another value in line 2; also different: ["m:time"]`},
+		{"", "1,2024-01-01,5\n", "--columns if the input has no header"},
 		{"", "key,x,m:x\n", `column "m:x" occurs twice`},
 		{"", "key,other:x\n", "none of the table's families"},
 		{"", `{"key":"a","":1}`, `line 1: column 2 has the value "1" but no name`},
@@ -185,7 +187,7 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 
 func TestDateOrderDecidesAmbiguousDates(t *testing.T) {
 	for order, expectedRow := range map[string]string{timeparse.DayFirst: "1706745600 m:x=1", timeparse.MonthFirst: "1704153600 m:x=1"} {
-		rows, _, err := parseInput("t,x\n01/02/2024,1", ImportOptions{KeyTemplate: "{t:unix}", DateOrder: order})
+		rows, _, err := parseInput("t,x\n01/02/2024,1", ImportOptions{KeyTemplate: "{t:unix}", DateOrder: order, TimeZone: "UTC"})
 		require.NoError(t, err)
 		require.Equal(t, []string{expectedRow}, rows)
 	}
@@ -210,12 +212,6 @@ func TestEverySkippedLineIsReported(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"a m:x=1", "d m:x=1,5"}, rows)
 	require.Regexp(t, `^the header is line 2.*\nskipped line 4: .*\nskipped line 5: .*\nline 6: .*--decimal-comma.*$`, strings.Join(warnings, "\n"))
-}
-
-func TestRowOfTotalsIsReported(t *testing.T) {
-	_, warnings, err := parseInput("id,x\na,1\nTotal,1", ImportOptions{})
-	require.NoError(t, err)
-	require.Regexp(t, "^line 3: .* may hold totals", strings.Join(warnings, "\n"))
 }
 
 func TestEscapedFieldIsReversibleAndNoFormula(t *testing.T) {

@@ -118,9 +118,10 @@ func formatNames(names []string) string {
 type partValue struct {
 	text string
 	// A part that is a time sets time, and any other sets formatted.
-	time          timeparse.Result
-	formatted     []byte
-	isZoneChecked bool
+	time      timeparse.Result
+	formatted []byte
+	// checkedZone is the zone of the last time that matched the name of its column.
+	checkedZone timeparse.ImpliedZone
 }
 
 func (v *partValue) getInstant(isLater bool) time.Time {
@@ -168,13 +169,10 @@ func (p *keyPart) parseValue(value *partValue, text string, times *timeparse.Par
 	} else {
 		value.time, err = p.parseTime(text, times)
 	}
-	if err == nil && value.time.IsZoneAssumed && !value.isZoneChecked {
-		err = times.CheckAssumedZone(strings.Join(p.columns, "+"), text)
-		value.isZoneChecked = err == nil
-	}
-	if err == nil && value.time.IsShiftedByOption && !value.isZoneChecked {
-		err = times.CheckOptionZone(strings.Join(p.columns, "+"), value.time.Earlier)
-		value.isZoneChecked = err == nil
+	if zone := value.time.Zone; err == nil && zone.IsImplied && zone != value.checkedZone {
+		if err = times.CheckImpliedZone(strings.Join(p.columns, "+"), zone); err == nil {
+			value.checkedZone = zone
+		}
 	}
 	return err
 }

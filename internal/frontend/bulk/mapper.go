@@ -92,14 +92,14 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 // cloneMapper returns a mapper with the same names, for another goroutine.
 func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
 	cloned := *m
-	cloned.times, cloned.reportWarning, cloned.partValues = m.times.Clone(reportWarning), reportWarning, make([]partValue, len(m.partValues))
+	cloned.times, cloned.reportWarning, cloned.partValues = m.times.Clone(), reportWarning, make([]partValue, len(m.partValues))
 	cloned.fields, cloned.result, cloned.values, cloned.transition = nil, client.Row{}, nil, transitionLine{}
 	return &cloned
 }
 
 func newTimeParser(options *ImportOptions, format string) (*timeparse.Parser, error) {
 	return timeparse.NewParser(timeparse.Options{
-		Format: format, TimeZone: options.TimeZone, ShouldForceTimeZone: options.ShouldForceTimeZone, DateOrder: options.DateOrder, ReportWarning: options.ReportWarning,
+		Format: format, TimeZone: options.TimeZone, ShouldForceTimeZone: options.ShouldForceTimeZone, DateOrder: options.DateOrder,
 	})
 }
 
@@ -162,26 +162,33 @@ func findDefaultKeyColumn(names []string) int {
 	return -1
 }
 
-// setNames declares the fields of the following records. recordNames is not empty.
-func (m *recordMapper) setNames(recordNames []string) (err error) {
+// checkKeyColumns returns an error unless a record with recordNames has the columns of the key and the timestamp.
+func (m *recordMapper) checkKeyColumns(recordNames []string) error {
 	names := m.addPartitionColumns(recordNames)
-	if m.template == nil {
-		index := findDefaultKeyColumn(names)
-		if index < 0 {
-			index = 0
-			m.reportWarning(fmt.Sprintf("the key is the first column, %.64q; --key chooses another", names[0]))
-		}
-		m.template = keyTemplate{{columns: []string{names[index]}}}
+	if m.template == nil && findDefaultKeyColumn(names) < 0 {
+		return fmt.Errorf("no column of %s is named key, row_key or id; pass --key with the key's columns, and --columns if the input has no header", formatNames(names))
 	}
-	m.names = nil
-	m.keyIndexes, err = m.template.findColumns(names)
-	if err != nil {
+	if _, err := m.template.findColumns(names); err != nil {
 		return fmt.Errorf("key %w", err)
 	}
-	m.timestampIndexes, err = m.timestampTemplate.findColumns(names)
-	if err != nil {
+	if _, err := m.timestampTemplate.findColumns(names); err != nil {
 		return fmt.Errorf("timestamp %w", err)
 	}
+	return nil
+}
+
+// setNames declares the fields of the following records. recordNames is not empty.
+func (m *recordMapper) setNames(recordNames []string) (err error) {
+	m.names = nil
+	if err := m.checkKeyColumns(recordNames); err != nil {
+		return err
+	}
+	names := m.addPartitionColumns(recordNames)
+	if m.template == nil {
+		m.template = keyTemplate{{columns: []string{names[findDefaultKeyColumn(names)]}}}
+	}
+	m.keyIndexes, _ = m.template.findColumns(names) // checkKeyColumns has returned their errors.
+	m.timestampIndexes, _ = m.timestampTemplate.findColumns(names)
 	m.partValues = make([]partValue, len(m.template)+len(m.timestampTemplate))
 	m.columns, m.cellOrder = make([]client.Column, len(names)), make([]int, len(names))
 	isUsed := map[string]bool{}

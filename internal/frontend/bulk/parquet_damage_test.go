@@ -9,8 +9,6 @@ import (
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/stretchr/testify/require"
-
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestSchemaThatContradictsItsChunksIsRefused(t *testing.T) {
@@ -90,11 +88,17 @@ func TestParquetChunkMayListNoEncoding(t *testing.T) {
 	requireOutcome(t, content, ImportOptions{}, "1 m:Value=17")
 }
 
-// pyarrow writes the same bytes for the value 1003.
-func TestFlippedBitInParquetPageWithoutChecksumIsRefused(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	_, _, err := parseInput(replaceParquetValue(t, 1002, 1003), ImportOptions{})
-	openbug.RequireCorrect(t, err != nil, "a damaged page imported other values")
+// The limit K11: pyarrow writes the same bytes for the value 1003, so the file must be read as that one.
+// With page checksums, a flipped bit is refused.
+func TestFlippedBitInParquetPageIsRefusedOnlyWithChecksum(t *testing.T) {
+	rows, _, err := parseInput(replaceParquetValue(t, 1002, 1003), ImportOptions{})
+	require.NoError(t, err)
+	require.Regexp(t, "^1003 ", rows[1])
+	content := readParquetSample(t, "checksums")
+	pages, _ := extractLastChunk(t, content)
+	damaged := []byte(content)
+	damaged[strings.Index(content, pages)+len(pages)-1] ^= 1
+	requireOutcome(t, string(damaged), ImportOptions{}, "error: checksum")
 }
 
 func TestFlippedBitInParquetDeltaIsRefused(t *testing.T) {

@@ -62,7 +62,7 @@ func TestParquetTypesBecomeText(t *testing.T) {
 	}, rows)
 	readings := readParquetSample(t, "int96")
 	for _, input := range []string{readings, compressText(t, readings), buildArchive(t, "a.parquet", readings)} {
-		rows, _, err = parseInput(input, ImportOptions{KeyTemplate: meterKey})
+		rows, _, err = parseInput(input, ImportOptions{TimeZone: "UTC", KeyTemplate: meterKey})
 		require.NoError(t, err)
 		require.Equal(t, listCleanRows(), rows)
 	}

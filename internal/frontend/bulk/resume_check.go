@@ -99,7 +99,7 @@ func (s *stager) checkTableIsNew(ctx context.Context, table *client.Table, parts
 func (s *stager) checkRemainingRows(ctx context.Context, saved *checkpoint) error {
 	timestamp, isExpired := saved.getResumeTimestamp(), map[string]bool{}
 	for _, family := range s.info.Families {
-		if countExpiredCells([]client.Cell{{Family: []byte(family.Name), Timestamp: timestamp}}, s.info.Families, time.Now()) > 0 {
+		if family.MinVersions == 0 && isOlderThanTTL(timestamp, family.TTL, time.Now()) {
 			isExpired[family.Name] = true
 		}
 	}

@@ -45,7 +45,7 @@ type Source struct {
 type fileVisitor func(name string, format Format, columns []partitionColumn, content io.Reader) error
 
 // visitFiles visits the source itself, or the data files of its archive.
-func (s Source) visitFiles(nameEncoding encoding.Encoding, reportWarning func(string), visit fileVisitor) error {
+func (s Source) visitFiles(nameEncoding encoding.Encoding, options *ImportOptions, visit fileVisitor) error {
 	input, err := s.Open()
 	if err != nil {
 		return err
@@ -63,7 +63,9 @@ func (s Source) visitFiles(nameEncoding encoding.Encoding, reportWarning func(st
 		return err
 	}
 	defer file.Close()
-	members, err := listDataMembers(file, byteCount, nameEncoding, func(message string) { reportWarning(s.Name + ": " + message) })
+	archiveOptions := *options
+	archiveOptions.ReportWarning = func(message string) { options.ReportWarning(s.Name + ": " + message) }
+	members, err := listDataMembers(file, byteCount, nameEncoding, &archiveOptions)
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.Name, err)
 	}
@@ -124,7 +126,7 @@ func dependsOnSeparators(name string, memberCount int) bool {
 	return strings.Contains(name, "=") || (memberCount > 1 && hiddenNamePattern.MatchString(dataExtensionPattern.ReplaceAllString(name, "")))
 }
 
-func listDataMembers(file io.ReaderAt, byteCount int64, nameEncoding encoding.Encoding, reportWarning func(string)) (members []*zip.File, _ error) {
+func listDataMembers(file io.ReaderAt, byteCount int64, nameEncoding encoding.Encoding, options *ImportOptions) (members []*zip.File, _ error) {
 	archive, err := zip.NewReader(file, byteCount)
 	if err != nil {
 		return nil, err
@@ -147,12 +149,14 @@ func listDataMembers(file io.ReaderAt, byteCount int64, nameEncoding encoding.En
 				return nil, err
 			}
 		}
-		switch copyErr := checkIsNotCopy(member.Name); {
-		case member.FileInfo().IsDir() || (slices.ContainsFunc(names, isMetadataName) && len(archive.File) > 1):
-		case isDocumentName(member.Name) && len(archive.File) > 1:
-			reportWarning(fmt.Sprintf("member %q is not imported, because its extension is that of a document or a checksum", member.Name))
-		case copyErr != nil && len(archive.File) > 1:
-			return nil, copyErr
+		isSelected := !member.FileInfo().IsDir()
+		if isSelected && len(archive.File) > 1 {
+			if isSelected, err = options.selectFile(fmt.Sprintf("member %q", member.Name), names); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case !isSelected:
 		case dependsOnSeparators(member.Name, len(archive.File)):
 			return nil, fmt.Errorf("the name of member %q is not UTF-8, so its backslash may end a directory such as meter=42, or begin a hidden one; %s", member.Name, nameEncodingAdvice)
 		case slices.ContainsFunc(names[:len(names)-1], func(name string) bool { return strings.Contains(name, "=") && !utf8.ValidString(name) }):

@@ -33,9 +33,6 @@ type stager struct {
 	fileNames []string
 	rows      spool.Spool
 	result    ImportResult
-	// defaultKeyColumn is the key column of the first file with rows, if the options name none.
-	defaultKeyColumn    string
-	defaultKeyFileIndex int
 	// parts are adjacent key ranges of about equal size. digest identifies the rows.
 	parts  []client.Range
 	digest uint64
@@ -50,13 +47,7 @@ type stager struct {
 }
 
 func (s *stager) stageSources(ctx context.Context, sources []Source) error {
-	if policy := s.options.OnDuplicate; policy != "" && policy != OnDuplicateError && policy != OnDuplicateLast {
-		return fmt.Errorf("--on-duplicate is %q, expected %s or %s", policy, OnDuplicateError, OnDuplicateLast)
-	}
-	if choice := s.options.AmbiguousTime; choice != "" && choice != AmbiguousTimeEarlier && choice != AmbiguousTimeLater {
-		return fmt.Errorf("--ambiguous-time is %q, expected %s or %s", choice, AmbiguousTimeEarlier, AmbiguousTimeLater)
-	}
-	if err := s.options.validateDialect(); err != nil {
+	if err := s.options.validateChoices(); err != nil {
 		return err
 	}
 	nameEncoding, err := findNameEncoding(s.options.ZipNameEncoding)
@@ -65,7 +56,7 @@ func (s *stager) stageSources(ctx context.Context, sources []Source) error {
 	}
 	s.startTime = time.Now()
 	for _, source := range sources {
-		err := source.visitFiles(nameEncoding, s.options.ReportWarning, func(name string, format Format, columns []partitionColumn, content io.Reader) error {
+		err := source.visitFiles(nameEncoding, &s.options, func(name string, format Format, columns []partitionColumn, content io.Reader) error {
 			s.fileNames = append(s.fileNames, name)
 			options := s.options
 			options.Format, options.partitionColumns = cmp.Or(options.Format, format), columns
@@ -105,6 +96,8 @@ func (s *stager) checkParts(ctx context.Context) (err error) {
 	for _, outcome := range outcomes {
 		s.result.RowCount, s.digest, err = s.result.RowCount+outcome.keyCount, s.digest+outcome.digest, cmp.Or(err, outcome.err)
 		s.rowDigest, s.hasRepeatedCell = s.rowDigest+outcome.rowDigest, s.hasRepeatedCell || outcome.hasRepeatedCell
+		s.result.ExpiredCellCount += outcome.retention.expiredCount
+		s.result.DroppedVersionCount += outcome.retention.droppedCount
 		s.maxRowMemoryBytes = max(s.maxRowMemoryBytes, outcome.maxRowMemoryBytes)
 	}
 	return err
@@ -115,11 +108,13 @@ type partOutcome struct {
 	digest, rowDigest uint64
 	hasRepeatedCell   bool
 	maxRowMemoryBytes int
+	retention         retentionChecker
 	err               error
 }
 
 func (s *stager) checkPart(ctx context.Context, keys client.Range) partOutcome {
 	checker := duplicateChecker{allowsConflicts: s.options.OnDuplicate == OnDuplicateLast, fileNames: s.fileNames}
+	checker.retention = retentionChecker{families: s.info.Families, now: s.startTime, options: &s.options}
 	var digest, rowDigest, recordIndex uint64
 	var rowMemoryBytes, maxRowMemoryBytes int
 	err := s.rows.VisitRange(keys, func(record []byte, from spool.Origin) error {
@@ -137,5 +132,5 @@ func (s *stager) checkPart(ctx context.Context, keys client.Range) partOutcome {
 		maxRowMemoryBytes = max(maxRowMemoryBytes, rowMemoryBytes)
 		return cmp.Or(ctx.Err(), err)
 	})
-	return partOutcome{checker.keyCount, digest, rowDigest, checker.hasRepeatedCell, maxRowMemoryBytes, err}
+	return partOutcome{checker.keyCount, digest, rowDigest, checker.hasRepeatedCell, maxRowMemoryBytes, checker.retention, err}
 }

@@ -59,7 +59,6 @@ func (s *stager) stageFile(ctx context.Context, content io.Reader, options *Impo
 		hasMilliseconds: len(s.info.Attributes[row.MillisecondsAttribute]) > 0,
 	}
 	file.resolver.ambiguousTime = options.AmbiguousTime
-	precedingLineCount := s.result.LineCount
 	defer file.resolver.lines.ReleaseFile()
 	buffered, err := openDecompressed(content)
 	if err != nil {
@@ -76,27 +75,7 @@ func (s *stager) stageFile(ctx context.Context, content io.Reader, options *Impo
 	if err := cmp.Or(err, mapper.times.CheckWholeFile()); err != nil {
 		return err
 	}
-	if err := file.resolver.resolveLines(s.acceptRow, file.rejectLine); err != nil || options.KeyTemplate != "" || s.result.LineCount == precedingLineCount {
-		return err
-	}
-	return file.checkDefaultKeyColumn()
-}
-
-// checkDefaultKeyColumn refuses files with different key columns, unless each name declares a key.
-// One of them may be no data, or have its columns in another order.
-func (f *fileStager) checkDefaultKeyColumn() error {
-	name := keyColumnName // An export has no template.
-	if f.mapper.template != nil {
-		name = f.mapper.template[0].columns[0]
-	}
-	first := f.defaultKeyColumn
-	if first == "" {
-		f.defaultKeyColumn, f.defaultKeyFileIndex = name, f.fileIndex
-	} else if normalizeName(name) != normalizeName(first) && (findDefaultKeyColumn([]string{name}) < 0 || findDefaultKeyColumn([]string{first}) < 0) {
-		return fmt.Errorf("the key would be column %.64q, but is column %.64q in %s; pass --key, or import the files separately",
-			name, first, f.fileNames[f.defaultKeyFileIndex])
-	}
-	return nil
+	return file.resolver.resolveLines(s.acceptRow, file.rejectLine)
 }
 
 func (f *fileStager) stageText(content *bufio.Reader, options *ImportOptions) error {
@@ -196,7 +175,6 @@ func (s *stager) acceptRow(next client.Row, from spool.Origin) error {
 	if s.result.FirstKey == nil {
 		s.result.FirstKey = bytes.Clone(next.Key)
 	}
-	s.result.ExpiredCellCount += countExpiredCells(next.Cells, s.info.Families, s.startTime)
 	return s.rows.AddRow(next, from)
 }
 

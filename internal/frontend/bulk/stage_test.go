@@ -73,8 +73,8 @@ func TestColumnsNullsAndTimestamps(t *testing.T) {
 		options      ImportOptions
 		expectedRows []string
 	}{
-		{"key,x,x_2,x\na,1,2,3", ImportOptions{}, []string{"a m:x=1 m:x_2=2 m:x_3=3"}},
-		{"key;x;;\na;1\nb;2;estimated;", ImportOptions{}, []string{"a m:x=1", "b m:column_3=estimated m:x=2"}},
+		{"key,x,x_2,x\na,1,2,3", ImportOptions{ShouldGenerateNames: true}, []string{"a m:x=1 m:x_2=2 m:x_3=3"}},
+		{"key;x;;\na;1\nb;2;estimated;", ImportOptions{ShouldGenerateNames: true}, []string{"a m:x=1", "b m:column_3=estimated m:x=2"}},
 		{"key,x,y\na,1,\na,1,2", ImportOptions{}, []string{"a m:x=1", "a m:x=1 m:y=2"}},
 		{"key,x,y\na,Null,1\nb,?,\nc,2,3", ImportOptions{NullTexts: []string{"Null", "?"}}, []string{"a m:y=1", "c m:x=2 m:y=3"}},
 		{"key,x\na,\nb,1", ImportOptions{}, []string{"b m:x=1"}},
@@ -86,31 +86,12 @@ func TestColumnsNullsAndTimestamps(t *testing.T) {
 		{"key,x\n\" a\",\" 1 \"", ImportOptions{ShouldTrimQuoted: true}, []string{"a m:x=1"}},
 		{"n\tx\ty\n\" 7 \"\t\" 1,5 \"\t 2 ", ImportOptions{KeyTemplate: "{n:2}", HasDecimalComma: true}, []string{"07 m:x=1.5 m:y=2"}},
 		{"key;x;y\n=\"0042\";=\"7\";\" a\"", ImportOptions{}, []string{"0042 m:x=7 m:y= a"}},
-		{"key,x\na,1", ImportOptions{Timestamp: "1970-01-02"}, []string{"a m:x=1 @86400000000"}},
-		{"key,t,x\na,1970-01-02,1\na,1970-01-01,2", ImportOptions{TimestampColumn: "t"}, []string{"a m:x=1 @86400000000", "a m:x=2 @0"}},
+		{"key,x\na,1", ImportOptions{Timestamp: "1970-01-02", TimeZone: "UTC"}, []string{"a m:x=1 @86400000000"}},
+		{"key,t,x\na,1970-01-02,1\na,1970-01-01,2", ImportOptions{TimestampColumn: "t", TimeZone: "UTC"}, []string{"a m:x=1 @86400000000", "a m:x=2 @0"}},
 	} {
 		rows, _, err := parseInput(testCase.input, testCase.options)
 		require.NoError(t, err, testCase.input)
 		require.Equal(t, testCase.expectedRows, rows)
-	}
-}
-
-func TestAssumedZoneIsReported(t *testing.T) {
-	for _, testCase := range []struct{ name, suffix, zone, expectedPattern string }{
-		{"time", "", "", `^time "2024-03-15 14:30" has no zone and is read as UTC[^\n]*\n<nil>$`},
-		{"time", "Z", "", "^<nil>$"},
-		{"time", "", "UTC", "^<nil>$"},
-		{"HourUTC", "", "", "^<nil>$"},
-		{"start_local", "", "", "line 2: .* local time; pass --time-zone"},
-		{"Zeit (MEZ)", "", "", "local time"},
-		{"startLocal", "", "", "local time"},
-		{"time_cet", "", "", "local time"},
-		{"Time (UTC-5)", "", "", "local time"},
-		{"Zeit (MEZ)", "", "Europe/Berlin", "^<nil>$"},
-	} {
-		_, warnings, err := parseInput(fmt.Sprintf("key,%s,x\na,2024-03-15 14:30%s,1\nb,2024-03-15 14:45%[2]s,1", testCase.name, testCase.suffix),
-			ImportOptions{TimestampColumn: testCase.name, TimeZone: testCase.zone})
-		require.Regexp(t, testCase.expectedPattern, strings.Join(append(warnings, fmt.Sprint(err)), "\n"), testCase)
 	}
 }
 
@@ -122,7 +103,7 @@ func TestContradictionsCannotBeSkipped(t *testing.T) {
 		"2024-01-01;0.418":                   "contradicts --decimal-comma",
 		"2024-01-01;1\n2024-01-01;2":         "has another value in line 2",
 	} {
-		_, _, err := parseInput("t;x\n"+input, ImportOptions{KeyTemplate: "{t:unix}", HasDecimalComma: true, ShouldSkipBadLines: true})
+		_, _, err := parseInput("t;x\n"+input, ImportOptions{KeyTemplate: "{t:unix}", TimeZone: "UTC", HasDecimalComma: true, ShouldSkipBadLines: true})
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }
@@ -256,7 +237,7 @@ func TestRepeatedHeaderIsNoRow(t *testing.T) {
 		expectedRows []string
 	}{
 		{"id,x\na,1", ImportOptions{ColumnNames: []string{"id", "x"}}, []string{"a m:x=1"}},
-		{"id,x\nid,1\nx,x", ImportOptions{}, []string{"id m:x=1", "x m:x=x"}},
+		{"id,x\nid,1\nx,x", ImportOptions{HasSingleHeader: true}, []string{"id m:x=1", "x m:x=x"}},
 		{"key,m:x\n\"'\"\"key\"\"\",m:x", ImportOptions{}, []string{"key m:x=m:x"}},
 		{"#datatype,long,double\n,id,x\n,1,2\n\n#datatype,long,double\n,id,x\n,3,4", ImportOptions{KeyTemplate: "id"}, []string{"1 m:x=2", "3 m:x=4"}},
 	} {

@@ -14,7 +14,7 @@ func checkBulkCommands(t *testing.T) {
 	requireSuccess(t, "table create readings --family m")
 	requireSuccess(t, "table create imported --family m")
 	input := writeTemporaryFile(t, "Meter ID;Time;note\r\n42;15.03.2024 14:30;=1+1\r\nTotal;;1\r\n")
-	importCommand := "import readings " + input + " --key {meter_id:10}#{time:unix}"
+	importCommand := "import readings " + input + " --key {meter_id:10}#{time:unix} --time-zone UTC"
 	requireFailure(t, importCommand, "line 3")
 	requireFailure(t, importCommand+" --skip-bad-lines --dry-run", "checked 1 row in")
 	require.Empty(t, requireSuccess(t, "scan readings"))

@@ -23,7 +23,7 @@ const standardStream = "-"
 
 func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	options, flags := &bulk.ImportOptions{}, command.Flags()
-	flags.StringVar(&options.KeyTemplate, "key", "", "`TEMPLATE` of the row key (default the column key, row_key or id, else the first)")
+	flags.StringVar(&options.KeyTemplate, "key", "", "`TEMPLATE` of the row key (default the column key, row_key or id)")
 	flags.StringVar(&options.Family, "family", "", "`FAMILY` of the columns not named FAMILY:QUALIFIER (default the table's only one)")
 	flags.Var(&options.Format, "format", "format of the input (default by file name, else by content)")
 	flags.StringSliceVar(&options.ColumnNames, "columns", nil, "column `NAMES` of a CSV file that has no header")
@@ -31,10 +31,14 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.StringVar(&options.Quoting, "quoting", "", "`STYLE` of quotation marks: csv, or none if they are data (default csv, unless they join lines of TSV)")
 	flags.IntVar(&options.HeaderLine, "header-line", 0, "line `NUMBER` of the header in each CSV file (default detected)")
 	flags.BoolVar(&options.HasSingleHeader, "single-header", false, "read every CSV line below the header as a row, even if it resembles a header")
+	flags.BoolVar(&options.AllowsShortLines, "allow-short-lines", false, "read the fields that a CSV line lacks at its end as empty")
+	flags.BoolVar(&options.ShouldGenerateNames, "generate-names", false, "import CSV columns with an empty or repeated name, as column_4 or kwh_2")
+	flags.StringVar(&options.OnTotals, "on-totals", bulk.PolicyError, "`POLICY` for a CSV line that begins with a word such as Total: error, skip or import")
+	flags.StringVar(&options.OnHiddenFile, "on-hidden-file", bulk.PolicyError, "`POLICY` for names in a directory or archive that begin with . or _: error, skip or import")
 	flags.StringVar(&options.Encoding, "encoding", "", "`NAME` of the text encoding, such as windows-1252 (default UTF-8)")
 	flags.StringVar(&options.ZipNameEncoding, "zip-name-encoding", "", "`NAME` of the encoding of file names in a zip archive, such as cp850 or shift_jis")
-	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of times without an offset, such as Europe/Berlin (default UTC, with a warning)")
-	flags.BoolVar(&options.ShouldForceTimeZone, "force-time-zone", false, "apply --time-zone also to a column whose name says UTC")
+	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of times without an offset, such as Europe/Berlin, UTC or UTC-5")
+	flags.BoolVar(&options.ShouldForceTimeZone, "force-time-zone", false, "apply --time-zone also to a column whose name says UTC or has another offset")
 	flags.StringVar(&options.AmbiguousTime, "ambiguous-time", "", "`CHOICE` for a repeated local time that the order of lines does not decide: earlier or later")
 	flags.StringVar(&options.DateOrder, "date-order", "", "`ORDER` of dates such as 01/02/2024: dmy or mdy")
 	flags.StringVar(&options.TimeFormat, "time-format", "", "`FORMAT` of times: unix, unixms or a strftime pattern such as %Y%m%d%H (default detected)")
@@ -42,6 +46,8 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.StringVar(&options.TimestampColumn, "timestamp-column", "", "`COLUMN`, or DAY+CLOCK, with the time of each line's cells")
 	flags.StringArrayVar(&options.NullTexts, "null", nil, "`TEXT` that stands for a missing value and writes no cell; repeatable")
 	flags.StringVar(&options.OnDuplicate, "on-duplicate", bulk.OnDuplicateError, "`POLICY` for lines that give one cell different values: error or last")
+	flags.BoolVar(&options.AcceptsExpiredCells, "accept-expired-cells", false, "import although the family's TTL hides some cells at once")
+	flags.BoolVar(&options.AcceptsDroppedVersions, "accept-dropped-versions", false, "import although a column has more timestamps than its family keeps")
 	flags.BoolVar(&options.HasDecimalComma, "decimal-comma", false, "store CSV values such as 1.234,5 as 1234.5")
 	flags.BoolVar(&options.ShouldTrimQuoted, "trim-quoted", false, "remove the spaces around CSV values also inside quotes")
 	flags.BoolVar(&options.ShouldIgnoreParquetMismatch, "ignore-parquet-mismatch", false, "import Parquet values that contradict the statistics or legacy types of their file")
@@ -55,7 +61,7 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 }
 
 // listSources returns sources that add the bytes read to readBytes, and their total size if known.
-func listSources(command *cobra.Command, paths []string, readBytes *atomic.Int64) (sources []bulk.Source, totalBytes int64, _ error) {
+func listSources(command *cobra.Command, paths []string, options *bulk.ImportOptions, readBytes *atomic.Int64) (sources []bulk.Source, totalBytes int64, _ error) {
 	if err := checkPathsAreLocal(paths...); err != nil {
 		return nil, 0, err
 	}
@@ -66,7 +72,7 @@ func listSources(command *cobra.Command, paths []string, readBytes *atomic.Int64
 			}})
 			continue
 		}
-		files, sizeBytes, err := bulk.ListSources(path, func(message string) { command.PrintErrln("warning: " + message) })
+		files, sizeBytes, err := bulk.ListSources(path, options)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -114,7 +120,8 @@ The --key template is text with placeholders:
 	options := addImportFlags(command)
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
 		var readBytes, totalBytes atomic.Int64
-		sources, byteCount, err := listSources(command, arguments[1:], &readBytes)
+		options.ReportWarning = func(message string) { command.PrintErrln("warning: " + message) }
+		sources, byteCount, err := listSources(command, arguments[1:], options, &readBytes)
 		if errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("%w; expected: %s", err, command.UseLine())
 		} else if err != nil {
@@ -158,6 +165,9 @@ The --key template is text with placeholders:
 		}
 		if result.ExpiredCellCount > 0 {
 			summary += "; " + english.Plural(int(result.ExpiredCellCount), "cell is", "cells are") + " already expired under the table's TTL"
+		}
+		if result.DroppedVersionCount > 0 {
+			summary += "; " + english.Plural(int(result.DroppedVersionCount), "cell exceeds", "cells exceed") + " the table's version limit"
 		}
 		if result.RowCount > 0 {
 			summary += fmt.Sprintf("; the first key is %.64q", result.FirstKey)

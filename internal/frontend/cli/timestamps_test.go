@@ -25,8 +25,9 @@ func checkTimestampUnits(t *testing.T) {
 		requireFailure(t, "import units --bulk "+path, expected)
 	}
 	writeCell(now.Add(-2 * day).UnixMicro())
-	require.Contains(t, requireSummary(t, "import units "+path), "1 cell is already expired")
-	require.Contains(t, requireSummary(t, "import units --bulk "+path), "1 cell is already expired")
+	requireFailure(t, "import units "+path, "--accept-expired-cells")
+	require.Contains(t, requireSummary(t, "import units --accept-expired-cells "+path), "1 cell is already expired")
+	require.Contains(t, requireSummary(t, "import units --accept-expired-cells --bulk "+path), "1 cell is already expired")
 	require.Empty(t, requireSuccess(t, "scan units"))
 	requireSuccess(t, "table drop units --purge")
 }

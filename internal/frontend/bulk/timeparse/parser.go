@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/ncruces/go-strftime"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
 
 // The values of Options.DateOrder.
@@ -56,8 +58,7 @@ type Parser struct {
 	location          *time.Location
 	dateOrder, format string
 	// isZoneAssumed is set if location is UTC by default.
-	isZoneAssumed, hasWarnedOfZone bool
-	reportWarning                  func(message string)
+	isZoneAssumed bool
 	// layouts has the most recently matched layout first.
 	layouts []timeLayout
 	// sharesLayouts is set while a copy of the parser may read layouts.
@@ -78,8 +79,7 @@ type Parser struct {
 // Options are the import options that affect times; see bulk.ImportOptions.
 type Options struct {
 	Format, TimeZone, DateOrder string
-	ReportWarning               func(message string)
-	// ShouldForceTimeZone disables CheckOptionZone.
+	// ShouldForceTimeZone applies TimeZone whatever a column's name says.
 	ShouldForceTimeZone bool
 }
 
@@ -89,11 +89,11 @@ func NewParser(options Options) (*Parser, error) {
 	if dateOrder != "" && dateOrder != DayFirst && dateOrder != MonthFirst {
 		return nil, fmt.Errorf("--date-order is %q, expected %s or %s", dateOrder, DayFirst, MonthFirst)
 	}
-	location, err := time.LoadLocation(options.TimeZone)
+	location, err := timezone.LoadLocation(options.TimeZone)
 	if err != nil {
 		return nil, fmt.Errorf("--time-zone: %w", err)
 	}
-	parser := &Parser{location: location, dateOrder: dateOrder, format: format, isZoneAssumed: options.TimeZone == "", reportWarning: options.ReportWarning}
+	parser := &Parser{location: location, dateOrder: dateOrder, format: format, isZoneAssumed: options.TimeZone == ""}
 	if parser.isZoneForced = options.ShouldForceTimeZone; parser.isZoneForced && parser.isZoneAssumed {
 		return nil, errors.New("--force-time-zone requires --time-zone")
 	}
@@ -120,10 +120,9 @@ func NewParser(options Options) (*Parser, error) {
 }
 
 // Clone returns a parser with the same state, for another goroutine.
-func (p *Parser) Clone(reportWarning func(string)) *Parser {
+func (p *Parser) Clone() *Parser {
 	p.sharesLayouts = true
 	cloned := *p
-	cloned.reportWarning = reportWarning
 	return &cloned
 }
 
@@ -331,10 +330,11 @@ func (p *Parser) parseDate(text string, location *time.Location) (_ Result, err 
 				parsed, hasZone = parsed.UTC(), abbreviation == "UTC" || abbreviation == "GMT"
 			}
 			if hasZone || (location == time.UTC && abbreviation == "") {
-				return Result{Earlier: parsed.Add(dayLength), Later: parsed.Add(dayLength), IsZoneAssumed: p.isZoneAssumed && !hasZone}, nil
+				return Result{Earlier: parsed.Add(dayLength), Later: parsed.Add(dayLength), Zone: ImpliedZone{IsImplied: !hasZone}}, nil
 			}
 			resolved, err := resolveLocalTime(parsed.Add(dayLength), location, abbreviation)
-			resolved.IsShiftedByOption = abbreviation == "" && !resolved.Earlier.Equal(resolved.WallClock)
+			_, resolved.Zone.OffsetSeconds = resolved.Earlier.Zone()
+			resolved.Zone.IsImplied = abbreviation == ""
 			return resolved, err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
 
 // These match the result of separateWords.
@@ -15,15 +17,13 @@ var (
 		`\b((?i:local|lokal|ortszeit|([CE]ES?T|MES?Z|[CEMP][DS]T|BST|AE[DS]T)\b|(UTC|GMT) ?[-+] ?0?[1-9])|[CEMW]ES?[TZ]\b)`)
 	utcNamePattern   = regexp.MustCompile(`(?i)\b(utc|gmt)|(utc|[^m]gmt)\b`)
 	estimatedPattern = regexp.MustCompile(`\b[Ee]st\b`)
-	// conversionNamePattern matches a name whose values may have been converted from UTC, as in utc_to_berlin and utc_est.
-	conversionNamePattern = regexp.MustCompile(`(?i)(utc|(^|[^m])gmt)\W*((to\b|2|>|→)\W*\pL|est\b)`)
-	easternNamePattern    = regexp.MustCompile(`(?i)(utc|gmt) to est$`)
+	// plainUTCNamePattern matches a name that has no other reading than UTC, unless it is a local name.
+	plainUTCNamePattern = regexp.MustCompile(`(?i)(\b(utc|gmt)|utc)\W*$|^(utc|gmt) ?(date|time|stamp| )+$`)
+	easternNamePattern  = regexp.MustCompile(`(?i)(utc|gmt) to est$`)
 	// sourceZonePattern matches the words before UTC in a name whose values were converted to it, as in cet_to_utc.
 	sourceZonePattern = regexp.MustCompile(`(?i)^.*(?:\b(?:to|as|in)\b|2|>|→)\W*(utc|gmt)`)
-	// utcSuffixPattern matches a final conversion from a zone's abbreviation, which is certain enough to need no flag.
-	utcSuffixPattern = regexp.MustCompile(`(?i)\b[a-z]{2,3}[tz]\W+(to|2|>|→)\W*(utc|gmt)\W*$`)
-	// offsetNamePattern captures a number that may be the hours of an offset, as in utc8.
-	offsetNamePattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:plus|minus|[−–])? ?0?([1-9]|1[0-4])(?:00|30|45)?\b`)
+	// offsetNamePattern captures the sign, which may be absent, the hours and the minutes of an offset, as in UTC-5, utc8 and (+05:30).
+	offsetNamePattern = regexp.MustCompile(`(?i)(?:(?:utc|(?:^|[^m])gmt) ?([-+−–]|plus|minus)? ?|[ (\[]([-+−]))(0?\d|1[0-4])(?:[:. ]?(00|30|45)|([.,]5))?h?\b`)
 )
 
 var camelCasePattern = regexp.MustCompile(`([a-z])([A-Z])|([A-Z])([A-Z][a-z])`)
@@ -51,10 +51,13 @@ type Result struct {
 	Earlier, Later time.Time
 	// WallClock is zero unless the text is a local time. It then shows that time in UTC.
 	WallClock time.Time
-	// IsZoneAssumed is set if neither the text nor the user has named a zone.
-	IsZoneAssumed bool
-	// IsShiftedByOption is set if the text has no zone, and Options.TimeZone gives it an offset other than 0.
-	IsShiftedByOption bool
+	Zone      ImpliedZone
+}
+
+// ImpliedZone is the offset that a time without a zone of its own gets from Options.TimeZone or by default.
+type ImpliedZone struct {
+	IsImplied     bool
+	OffsetSeconds int
 }
 
 func newExactTime(instant time.Time) Result { return Result{Earlier: instant, Later: instant} }
@@ -125,7 +128,7 @@ func (p *Parser) parseZonedTime(text, zoneName string) (Result, error) {
 		p.suffixLocation = location
 	}
 	parsed, err := p.parseDate(text, p.suffixLocation)
-	parsed.IsZoneAssumed, parsed.IsShiftedByOption = false, false
+	parsed.Zone = ImpliedZone{}
 	_, offset := parsed.Earlier.Zone()
 	if _, zoneOffset := parsed.Earlier.In(p.suffixLocation).Zone(); err == nil && offset != zoneOffset && !strings.HasSuffix(text, "Z") {
 		err = fmt.Errorf("has an offset that %s does not have at that time", zoneName)
@@ -133,32 +136,43 @@ func (p *Parser) parseZonedTime(text, zoneName string) (Result, error) {
 	return parsed, err
 }
 
-// CheckOptionZone refuses Options.TimeZone for a column whose name says that it is in UTC,
-// unless the name also has the hours of instant's offset.
-func (p *Parser) CheckOptionZone(columnName string, instant time.Time) error {
+// CheckImpliedZone refuses zone for a column if it is only the default, or if the column's name has another offset.
+func (p *Parser) CheckImpliedZone(columnName string, zone ImpliedZone) error {
 	words := separateWords(columnName)
-	_, offsetSeconds := instant.In(p.location).Zone()
-	if match := offsetNamePattern.FindStringSubmatch(words); match != nil && match[1] == strconv.Itoa(max(offsetSeconds, -offsetSeconds)/3600) {
+	nameSeconds, hasSign, hasOffset := parseNameOffset(words)
+	var claim string
+	switch {
+	case p.isZoneAssumed && (hasOffset && nameSeconds != 0 || !hasOffset && (!plainUTCNamePattern.MatchString(words) || isLocalName(words))):
+		return ContradictionError{errors.New("has no UTC offset; pass --time-zone, such as Europe/Berlin, UTC or UTC-5")}
+	case p.isZoneForced:
+	case hasOffset && nameSeconds != zone.OffsetSeconds && (hasSign || -nameSeconds != zone.OffsetSeconds):
+		claim = timezone.FormatOffset(nameSeconds)
+	case !hasOffset && zone.OffsetSeconds != 0 && utcNamePattern.MatchString(words) && !isLocalName(sourceZonePattern.ReplaceAllString(words, "$1")):
+		claim = "UTC"
+	}
+	if claim == "" {
 		return nil
 	}
-	if utcNamePattern.MatchString(words) && !isLocalName(sourceZonePattern.ReplaceAllString(words, "$1")) && !p.isZoneForced {
-		return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says UTC, but --time-zone is %s; pass --time-zone UTC, or --force-time-zone", p.location)}
-	}
-	return nil
+	return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says %s, but --time-zone %s is %s at that time; pass --time-zone %[1]s, or --force-time-zone",
+		claim, p.location, timezone.FormatOffset(zone.OffsetSeconds))}
 }
 
-// CheckAssumedZone refuses UTC for text if the name of its column contradicts that.
-func (p *Parser) CheckAssumedZone(columnName, text string) error {
-	switch words := separateWords(columnName); {
-	case isLocalName(utcSuffixPattern.ReplaceAllString(words, "$2")):
-		return ContradictionError{errors.New("has no UTC offset, and the column's name says that it is a local time; pass --time-zone")}
-	case offsetNamePattern.MatchString(words):
-		return ContradictionError{errors.New("has no UTC offset, and the number in the column's name may be one; pass --time-zone")}
-	case conversionNamePattern.MatchString(words):
-		return ContradictionError{errors.New("has no UTC offset, and the column's name may mean a conversion from UTC; pass --time-zone")}
-	case !p.hasWarnedOfZone && !utcNamePattern.MatchString(words):
-		p.hasWarnedOfZone = true
-		p.reportWarning(fmt.Sprintf("%s %.64q has no zone and is read as UTC; pass --time-zone, such as Europe/Berlin or UTC", columnName, text))
+// parseNameOffset returns the UTC offset in the words of a column's name.
+func parseNameOffset(words string) (seconds int, hasSign, isFound bool) {
+	for _, match := range offsetNamePattern.FindAllStringSubmatch(words, -1) {
+		if match[2] != "" && match[4] == "" { // Without UTC, only a number with minutes is an offset.
+			continue
+		}
+		hours, _ := strconv.Atoi(match[3])
+		minutes, _ := strconv.Atoi(match[4]) // Absent minutes are 0.
+		if match[5] != "" {
+			minutes = 30
+		}
+		sign := strings.ToLower(match[1] + match[2])
+		if seconds = hours*3600 + minutes*60; sign != "" && sign != "+" && sign != "plus" {
+			seconds = -seconds
+		}
+		return seconds, sign != "", true
 	}
-	return nil
+	return 0, false, false
 }

@@ -1,0 +1,36 @@
+# Import refuses instead of guessing
+
+**Decision.** Where `import` would store other data than its input has, it writes nothing and names the flag that decides.
+
+## Problem
+
+A script sees only the exit status, so a warning protected nobody ([W210](bug-W210-import-succeeds-with-other-data.md)). And each rule that told a title from a header moved the error to another file: [W65](bug-W65-row-with-id-as-header.md), [W72](bug-W72-title-as-header-or-row.md), [B76](bug-B76-row-with-id-refused.md), [B88](bug-B88-valid-rows-refused-as-header.md).
+
+## The header
+
+| Option | Result |
+| --- | --- |
+| Classify fields further | W72 has pairs of files that no rule separates |
+| Line 1 or `--header-line`, with the delimiter from the extension | Smallest, but portals write semicolons and titles into `.csv` files, and the key's names decide both |
+| The first line with the key's columns; no default of the first column | Chosen |
+
+Without `--key`, the name `id` can also be a value, as in `Boise,ID`, so only titles of one cell may precede the header. Two checks remain, and both can only refuse: a header of `id` and a number may be a label, and a line above the header that is a valid row may be data. The tests of the deleted classification went with it. The entries above still name them; the inputs that they showed to be misread are now in `TestHeaderMustNameKeyUnlessKeyIsGiven` by form.
+
+## Each message of 0.5.0
+
+| Message | Now | Why |
+| --- | --- | --- |
+| The key is the first column; a zone is assumed | Refusal | A guess |
+| Totals, or a possible header, imported as a row | Refusal | An extra row |
+| A column is renamed | Refusal | It is also the sign of a split `17,5`, or of a header in two lines |
+| Cells are already expired | Refusal, also if only some are | The table lacks them. The cost: an old export of a table with a TTL needs a flag |
+| None: dropped versions, hidden files | Refusal | The table lacks them |
+| `NULL` or `1,5` is stored as written | Warning | It is the input's value, and `aggregate` refuses it |
+| A title, a repeated header or a document is skipped; the input is empty | Warning | It is no data. `.asc` is a signature only after a data file's name |
+| A bad line is skipped | Warning | The status is 1 |
+
+Versions and expiry are counted in the pass that finds conflicting lines, because `--min-versions` and the version limit depend on all lines of a key.
+
+## Zones
+
+An offset in a column's name is compared with the zone whenever the zone's offset changes, so `Time (UTC-5)` under `America/New_York` is refused in July. A plain `time_utc` still needs no flag. The rules for conversions such as `cet_to_utc` are gone, since any other name needs `--time-zone`; `TestZoneIsNeitherGuessedNorContradicted` replaces the tests of W52, W64, W66, W81 and B92.
