@@ -37,7 +37,6 @@ type estimate struct {
 	isExpiryHeld bool
 	// checkpointTime is that of the last checkpoint while expiry is held, and else zero.
 	checkpointTime int64
-	slew
 }
 
 // boundedEstimate adds the tightest known bounds of the offset.

@@ -79,7 +79,7 @@ func (k *Keeper) Register(server *rpc.Server) {
 func (k *Keeper) ReadClock() *pb.ClockReading {
 	reading := &pb.ClockReading{WallMicroseconds: k.config.Wall.GetMicroseconds()}
 	if current := k.current.Load(); current != nil {
-		reading.ClusterMicroseconds, reading.IsExpiryHeld = addUptime(current.getOffset()), current.isExpiryHeld
+		reading.ClusterMicroseconds, reading.IsExpiryHeld = addUptime(current.offset), current.isExpiryHeld
 		reading.CheckpointMicroseconds = current.checkpointTime
 	}
 	return reading
@@ -219,13 +219,10 @@ func (k *Keeper) combineWallClocks(replies pollResult) (walls offsetBounds, hasM
 
 // followWallClocks corrects the estimate and renews the checkpoint.
 func (k *Keeper) followWallClocks(ctx context.Context, walls offsetBounds) error {
-	if isMonotonic && k.slewTo(walls) {
-		return nil
-	}
 	current := k.current.Load()
 	target := walls.clampOffset(current.offset)
 	if isWithin(target, current.offset, MaxStep) {
-		current = &estimate{offset: target, isExpiryHeld: current.isExpiryHeld, checkpointTime: current.checkpointTime}
+		current = &estimate{target, current.isExpiryHeld, current.checkpointTime}
 		k.setEstimate(current)
 		if !current.isExpiryHeld && isWithin(addUptime(target), k.checkpointTime, checkpointInterval) {
 			return nil
@@ -241,7 +238,7 @@ func (k *Keeper) followWallClocks(ctx context.Context, walls offsetBounds) error
 		current = &estimate{offset: target}
 		k.setEstimate(current)
 	} else if current.isExpiryHeld {
-		k.setEstimate(&estimate{offset: current.offset, isExpiryHeld: true, checkpointTime: k.checkpointTime})
+		k.setEstimate(&estimate{current.offset, true, k.checkpointTime})
 	}
 	if now := addUptime(current.offset); !current.isExpiryHeld && !isWithin(now, k.checkpointTime, checkpointInterval) {
 		return k.writeCheckpoint(ctx, now, metastore.RequireRevision(checkpointKey, revision))

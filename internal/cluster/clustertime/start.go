@@ -117,7 +117,7 @@ func (k *Keeper) resumeFromCheckpoint(replies pollResult, walls offsetBounds) *e
 			continue
 		}
 		if isFrozen {
-			return &estimate{offset: candidate, isExpiryHeld: true, checkpointTime: k.checkpointTime}
+			return &estimate{candidate, true, k.checkpointTime}
 		}
 		return &estimate{offset: candidate}
 	}

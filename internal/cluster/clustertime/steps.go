@@ -121,7 +121,7 @@ func (k *Keeper) ListSteps(ctx context.Context, afterID uint64) ([]*pb.TimeStep,
 	for _, observed := range pending {
 		steps = append(steps, observed.TimeStep)
 	}
-	if current != nil && hasMajority && !isMonotonic {
+	if current != nil && hasMajority {
 		target := walls.clampOffset(current.offset)
 		if step := newStep(current.offset, target); step != nil && isWithin(current.offset, target, MaxStep) {
 			steps = append(steps, step)
