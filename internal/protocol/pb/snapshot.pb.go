@@ -409,7 +409,9 @@ type CutRegionsRequest struct {
 	SchemaVersion    uint64          `protobuf:"varint,5,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
 	Regions          []*RegionTarget `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The parts of regions have consecutive ids from this one.
-	FirstPartId   uint64 `protobuf:"varint,7,opt,name=first_part_id,json=firstPartId,proto3" json:"first_part_id,omitempty"`
+	FirstPartId uint64 `protobuf:"varint,7,opt,name=first_part_id,json=firstPartId,proto3" json:"first_part_id,omitempty"`
+	// The latest start of a region's change log. No part gets an earlier change time.
+	MinChangeTime int64 `protobuf:"varint,8,opt,name=min_change_time,json=minChangeTime,proto3" json:"min_change_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,13 @@ func (x *CutRegionsRequest) GetRegions() []*RegionTarget {
 func (x *CutRegionsRequest) GetFirstPartId() uint64 {
 	if x != nil {
 		return x.FirstPartId
+	}
+	return 0
+}
+
+func (x *CutRegionsRequest) GetMinChangeTime() int64 {
+	if x != nil {
+		return x.MinChangeTime
 	}
 	return 0
 }
@@ -757,7 +766,12 @@ type RestoreResult struct {
 	// The snapshot that has the expired cells.
 	SnapshotName string `protobuf:"bytes,3,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
 	// The created table has Table.holds_expiry.
-	HoldsExpiry   bool `protobuf:"varint,4,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
+	HoldsExpiry bool `protobuf:"varint,4,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
+	// Manifest.hold_time of the snapshot's parts.
+	SnapshotFreezeTime int64 `protobuf:"varint,5,opt,name=snapshot_freeze_time,json=snapshotFreezeTime,proto3" json:"snapshot_freeze_time,omitempty"`
+	// The TTL clocks of the snapshot's table in the freeze of RestoreSnapshot.freeze_time, if
+	// another snapshot has them. They cover the key space in order.
+	FrozenClocks  []*FrozenClock `protobuf:"bytes,6,rep,name=frozen_clocks,json=frozenClocks,proto3" json:"frozen_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +834,82 @@ func (x *RestoreResult) GetHoldsExpiry() bool {
 	return false
 }
 
+func (x *RestoreResult) GetSnapshotFreezeTime() int64 {
+	if x != nil {
+		return x.SnapshotFreezeTime
+	}
+	return 0
+}
+
+func (x *RestoreResult) GetFrozenClocks() []*FrozenClock {
+	if x != nil {
+		return x.FrozenClocks
+	}
+	return nil
+}
+
+// FrozenClock is the TTL clock of one region during a freeze of expiry.
+type FrozenClock struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// Empty means unbounded.
+	EndKey        []byte `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	ExpiryTime    int64  `protobuf:"varint,3,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrozenClock) Reset() {
+	*x = FrozenClock{}
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrozenClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrozenClock) ProtoMessage() {}
+
+func (x *FrozenClock) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrozenClock.ProtoReflect.Descriptor instead.
+func (*FrozenClock) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FrozenClock) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *FrozenClock) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *FrozenClock) GetExpiryTime() int64 {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return 0
+}
+
 // ListRepairPartsRequest asks which snapshot parts a server is to repair.
 type ListRepairPartsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -832,7 +922,7 @@ type ListRepairPartsRequest struct {
 
 func (x *ListRepairPartsRequest) Reset() {
 	*x = ListRepairPartsRequest{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +934,7 @@ func (x *ListRepairPartsRequest) String() string {
 func (*ListRepairPartsRequest) ProtoMessage() {}
 
 func (x *ListRepairPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +947,7 @@ func (x *ListRepairPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRepairPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListRepairPartsRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRepairPartsRequest) GetServerId() uint64 {
@@ -884,7 +974,7 @@ type ListRepairPartsResponse struct {
 
 func (x *ListRepairPartsResponse) Reset() {
 	*x = ListRepairPartsResponse{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +986,7 @@ func (x *ListRepairPartsResponse) String() string {
 func (*ListRepairPartsResponse) ProtoMessage() {}
 
 func (x *ListRepairPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +999,7 @@ func (x *ListRepairPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRepairPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListRepairPartsResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRepairPartsResponse) GetRevisions() map[uint64]int64 {
@@ -935,7 +1025,7 @@ type SnapshotResolution struct {
 
 func (x *SnapshotResolution) Reset() {
 	*x = SnapshotResolution{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[11]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1037,7 @@ func (x *SnapshotResolution) String() string {
 func (*SnapshotResolution) ProtoMessage() {}
 
 func (x *SnapshotResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[11]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1050,7 @@ func (x *SnapshotResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResolution.ProtoReflect.Descriptor instead.
 func (*SnapshotResolution) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotResolution) GetSnapshotId() uint64 {
@@ -1015,15 +1105,18 @@ type RestoreSnapshot struct {
 	AttributeTime int64 `protobuf:"varint,8,opt,name=attribute_time,json=attributeTime,proto3" json:"attribute_time,omitempty"`
 	// The created table's attribute of deletion protection, and its grants. Releases up to 0.4.0
 	// ignore both.
-	Protection    []byte           `protobuf:"bytes,9,opt,name=protection,proto3" json:"protection,omitempty"`
-	Grants        map[string]Right `protobuf:"bytes,10,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=regiondb.v1.Right"`
+	Protection []byte           `protobuf:"bytes,9,opt,name=protection,proto3" json:"protection,omitempty"`
+	Grants     map[string]Right `protobuf:"bytes,10,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=regiondb.v1.Right"`
+	// With holds_expiry: zero, or the start of the freeze of expiry in which the replay ends. It becomes
+	// Manifest.hold_time of the created regions. A leader of release 0.5.0 ignores it.
+	FreezeTime    int64 `protobuf:"varint,11,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreSnapshot) Reset() {
 	*x = RestoreSnapshot{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[12]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1128,7 @@ func (x *RestoreSnapshot) String() string {
 func (*RestoreSnapshot) ProtoMessage() {}
 
 func (x *RestoreSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[12]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1141,7 @@ func (x *RestoreSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshot.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshot) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreSnapshot) GetName() string {
@@ -1121,6 +1214,13 @@ func (x *RestoreSnapshot) GetGrants() map[string]Right {
 	return nil
 }
 
+func (x *RestoreSnapshot) GetFreezeTime() int64 {
+	if x != nil {
+		return x.FreezeTime
+	}
+	return 0
+}
+
 type SetSnapshotExpiry struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1131,7 +1231,7 @@ type SetSnapshotExpiry struct {
 
 func (x *SetSnapshotExpiry) Reset() {
 	*x = SetSnapshotExpiry{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[13]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1243,7 @@ func (x *SetSnapshotExpiry) String() string {
 func (*SetSnapshotExpiry) ProtoMessage() {}
 
 func (x *SetSnapshotExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[13]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1256,7 @@ func (x *SetSnapshotExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSnapshotExpiry.ProtoReflect.Descriptor instead.
 func (*SetSnapshotExpiry) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetSnapshotExpiry) GetName() string {
@@ -1193,7 +1293,7 @@ type SnapshotStatus struct {
 
 func (x *SnapshotStatus) Reset() {
 	*x = SnapshotStatus{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[14]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1305,7 @@ func (x *SnapshotStatus) String() string {
 func (*SnapshotStatus) ProtoMessage() {}
 
 func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[14]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1318,7 @@ func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStatus.ProtoReflect.Descriptor instead.
 func (*SnapshotStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotStatus) GetSnapshot() *Snapshot {
@@ -1284,7 +1384,7 @@ type RetentionStatus struct {
 
 func (x *RetentionStatus) Reset() {
 	*x = RetentionStatus{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[15]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1396,7 @@ func (x *RetentionStatus) String() string {
 func (*RetentionStatus) ProtoMessage() {}
 
 func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[15]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1409,7 @@ func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
 func (*RetentionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetentionStatus) GetSnapshotCount() uint64 {
@@ -1380,7 +1480,7 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"snapshotId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x121\n" +
-	"\bmanifest\x18\x04 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\x8c\x03\n" +
+	"\bmanifest\x18\x04 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\xb4\x03\n" +
 	"\x11CutRegionsRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.regiondb.v1.CutRegionsRequest.StepR\x04step\x12+\n" +
 	"\x11snapshot_revision\x18\x02 \x01(\x03R\x10snapshotRevision\x12\x1f\n" +
@@ -1389,7 +1489,8 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x04 \x01(\x03R\x0ecatalogVersion\x12%\n" +
 	"\x0eschema_version\x18\x05 \x01(\x04R\rschemaVersion\x123\n" +
 	"\aregions\x18\x06 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12\"\n" +
-	"\rfirst_part_id\x18\a \x01(\x04R\vfirstPartId\"G\n" +
+	"\rfirst_part_id\x18\a \x01(\x04R\vfirstPartId\x12&\n" +
+	"\x0fmin_change_time\x18\b \x01(\x03R\rminChangeTime\"G\n" +
 	"\x04Step\x12\x0e\n" +
 	"\n" +
 	"STEP_ABORT\x10\x00\x12\x10\n" +
@@ -1416,12 +1517,19 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x06schema\x18\x04 \x01(\v2\x13.regiondb.v1.SchemaR\x06schema\":\n" +
 	"\x19CountExpiredCellsResponse\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x01 \x01(\x04R\tcellCount\"\xaf\x01\n" +
+	"cell_count\x18\x01 \x01(\x04R\tcellCount\"\xa0\x02\n" +
 	"\rRestoreResult\x12,\n" +
 	"\x12expired_cell_count\x18\x01 \x01(\x04R\x10expiredCellCount\x12(\n" +
 	"\x10is_count_partial\x18\x02 \x01(\bR\x0eisCountPartial\x12#\n" +
 	"\rsnapshot_name\x18\x03 \x01(\tR\fsnapshotName\x12!\n" +
-	"\fholds_expiry\x18\x04 \x01(\bR\vholdsExpiry\"e\n" +
+	"\fholds_expiry\x18\x04 \x01(\bR\vholdsExpiry\x120\n" +
+	"\x14snapshot_freeze_time\x18\x05 \x01(\x03R\x12snapshotFreezeTime\x12=\n" +
+	"\rfrozen_clocks\x18\x06 \x03(\v2\x18.regiondb.v1.FrozenClockR\ffrozenClocks\"d\n" +
+	"\vFrozenClock\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1f\n" +
+	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
+	"expiryTime\"e\n" +
 	"\x16ListRepairPartsRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12.\n" +
 	"\x13min_catalog_version\x18\x02 \x01(\x03R\x11minCatalogVersion\"\xaa\x01\n" +
@@ -1436,7 +1544,7 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12+\n" +
 	"\x11unix_microseconds\x18\x03 \x01(\x03R\x10unixMicroseconds\x12#\n" +
 	"\ruses_receipts\x18\x04 \x01(\bR\fusesReceipts\x12%\n" +
-	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xd3\x03\n" +
+	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xf4\x03\n" +
 	"\x0fRestoreSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ereplaces_range\x18\x02 \x01(\bR\rreplacesRange\x12\x1b\n" +
@@ -1450,7 +1558,9 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"protection\x18\t \x01(\fR\n" +
 	"protection\x12@\n" +
 	"\x06grants\x18\n" +
-	" \x03(\v2(.regiondb.v1.RestoreSnapshot.GrantsEntryR\x06grants\x1aM\n" +
+	" \x03(\v2(.regiondb.v1.RestoreSnapshot.GrantsEntryR\x06grants\x12\x1f\n" +
+	"\vfreeze_time\x18\v \x01(\x03R\n" +
+	"freezeTime\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\"X\n" +
@@ -1487,7 +1597,7 @@ func file_regiondb_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(Snapshot_State)(0),               // 0: regiondb.v1.Snapshot.State
 	(CutRegionsRequest_Step)(0),       // 1: regiondb.v1.CutRegionsRequest.Step
@@ -1500,40 +1610,42 @@ var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(*CountExpiredCellsRequest)(nil),  // 8: regiondb.v1.CountExpiredCellsRequest
 	(*CountExpiredCellsResponse)(nil), // 9: regiondb.v1.CountExpiredCellsResponse
 	(*RestoreResult)(nil),             // 10: regiondb.v1.RestoreResult
-	(*ListRepairPartsRequest)(nil),    // 11: regiondb.v1.ListRepairPartsRequest
-	(*ListRepairPartsResponse)(nil),   // 12: regiondb.v1.ListRepairPartsResponse
-	(*SnapshotResolution)(nil),        // 13: regiondb.v1.SnapshotResolution
-	(*RestoreSnapshot)(nil),           // 14: regiondb.v1.RestoreSnapshot
-	(*SetSnapshotExpiry)(nil),         // 15: regiondb.v1.SetSnapshotExpiry
-	(*SnapshotStatus)(nil),            // 16: regiondb.v1.SnapshotStatus
-	(*RetentionStatus)(nil),           // 17: regiondb.v1.RetentionStatus
-	nil,                               // 18: regiondb.v1.ListRepairPartsResponse.RevisionsEntry
-	nil,                               // 19: regiondb.v1.RestoreSnapshot.GrantsEntry
-	(*Table)(nil),                     // 20: regiondb.v1.Table
-	(*Manifest)(nil),                  // 21: regiondb.v1.Manifest
-	(*RegionTarget)(nil),              // 22: regiondb.v1.RegionTarget
-	(*Schema)(nil),                    // 23: regiondb.v1.Schema
-	(*Follower)(nil),                  // 24: regiondb.v1.Follower
-	(Right)(0),                        // 25: regiondb.v1.Right
+	(*FrozenClock)(nil),               // 11: regiondb.v1.FrozenClock
+	(*ListRepairPartsRequest)(nil),    // 12: regiondb.v1.ListRepairPartsRequest
+	(*ListRepairPartsResponse)(nil),   // 13: regiondb.v1.ListRepairPartsResponse
+	(*SnapshotResolution)(nil),        // 14: regiondb.v1.SnapshotResolution
+	(*RestoreSnapshot)(nil),           // 15: regiondb.v1.RestoreSnapshot
+	(*SetSnapshotExpiry)(nil),         // 16: regiondb.v1.SetSnapshotExpiry
+	(*SnapshotStatus)(nil),            // 17: regiondb.v1.SnapshotStatus
+	(*RetentionStatus)(nil),           // 18: regiondb.v1.RetentionStatus
+	nil,                               // 19: regiondb.v1.ListRepairPartsResponse.RevisionsEntry
+	nil,                               // 20: regiondb.v1.RestoreSnapshot.GrantsEntry
+	(*Table)(nil),                     // 21: regiondb.v1.Table
+	(*Manifest)(nil),                  // 22: regiondb.v1.Manifest
+	(*RegionTarget)(nil),              // 23: regiondb.v1.RegionTarget
+	(*Schema)(nil),                    // 24: regiondb.v1.Schema
+	(*Follower)(nil),                  // 25: regiondb.v1.Follower
+	(Right)(0),                        // 26: regiondb.v1.Right
 }
 var file_regiondb_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Snapshot.state:type_name -> regiondb.v1.Snapshot.State
-	20, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
-	21, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
+	21, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
+	22, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
 	1,  // 3: regiondb.v1.CutRegionsRequest.step:type_name -> regiondb.v1.CutRegionsRequest.Step
-	22, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	22, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
-	23, // 6: regiondb.v1.CountExpiredCellsRequest.schema:type_name -> regiondb.v1.Schema
-	18, // 7: regiondb.v1.ListRepairPartsResponse.revisions:type_name -> regiondb.v1.ListRepairPartsResponse.RevisionsEntry
-	24, // 8: regiondb.v1.RestoreSnapshot.follower:type_name -> regiondb.v1.Follower
-	19, // 9: regiondb.v1.RestoreSnapshot.grants:type_name -> regiondb.v1.RestoreSnapshot.GrantsEntry
-	2,  // 10: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
-	25, // 11: regiondb.v1.RestoreSnapshot.GrantsEntry.value:type_name -> regiondb.v1.Right
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
+	23, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
+	24, // 6: regiondb.v1.CountExpiredCellsRequest.schema:type_name -> regiondb.v1.Schema
+	11, // 7: regiondb.v1.RestoreResult.frozen_clocks:type_name -> regiondb.v1.FrozenClock
+	19, // 8: regiondb.v1.ListRepairPartsResponse.revisions:type_name -> regiondb.v1.ListRepairPartsResponse.RevisionsEntry
+	25, // 9: regiondb.v1.RestoreSnapshot.follower:type_name -> regiondb.v1.Follower
+	20, // 10: regiondb.v1.RestoreSnapshot.grants:type_name -> regiondb.v1.RestoreSnapshot.GrantsEntry
+	2,  // 11: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
+	26, // 12: regiondb.v1.RestoreSnapshot.GrantsEntry.value:type_name -> regiondb.v1.Right
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_snapshot_proto_init() }
@@ -1550,7 +1662,7 @@ func file_regiondb_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_snapshot_proto_rawDesc), len(file_regiondb_v1_snapshot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
