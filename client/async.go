@@ -38,7 +38,7 @@ func (t *Table) StartGetFirst(ctx context.Context, keys Range, reverse bool, sel
 // StartMutate is [Table.Mutate] with a callback. See [Table.StartGet] for the rules.
 func (t *Table) StartMutate(ctx context.Context, mutation *Mutation, onDone func(Result, error)) {
 	a := t.acquireAsyncCall(ctx, rpc.MethodMutate, clientrpc.Target{Key: mutation.key})
-	a.mutate, a.onResult = clientrpc.MutateRequest{Target: a.target, Mutation: mutation.mutation}, onDone
+	a.mutate, a.onResult = clientrpc.MutateRequest{Target: a.target, ID: mutation.id, Mutation: mutation.mutation}, onDone
 	a.write = mutation.newWriteState()
 	a.startRequest(a.mutate.Validate())
 }

@@ -106,6 +106,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconn
 	var remainingDeletion *row.Range
 	if len(begin.request.DeletedRanges) == 1 {
 		remainingDeletion = new(begin.request.DeletedRanges[0].Clone()) // The reply releases the payload.
+		ingestion.DeletedKeys = remainingDeletion
 	}
 	begin.responder.Reply(reply.Append(nil))
 	unregister := func() {}

@@ -143,10 +143,11 @@ func (b *mutationBatch) addEntry(index int, entry []byte) {
 	if b.bulkWindow != nil {
 		group.windowBytes = min(group.windowBytes+int64(len(entry)), bulkWindowBytes)
 	}
+	hasGeneratedID := !clientrpc.HasCallerID(entry)
 	group.writes[group.size] = w
 	group.rowWrites[group.size] = region.RowWrite{
 		ID: request.ID, Key: request.Target.Key, Mutation: &request.Mutation, Guard: b.server.newWriterGuard(request.Target.TableID, request.WriterToken),
-		HasSequentialID: request.ID.IsSuccessorOf(b.previousID) && !clientrpc.HasCallerID(entry),
+		HasGeneratedID: hasGeneratedID, HasSequentialID: hasGeneratedID && request.ID.IsSuccessorOf(b.previousID),
 		Done: func(result row.Result, err error) {
 			b.recordOutcome(w, result.Append(nil), w.region.checkWriteOutcome(err))
 			if w.windowBytes > 0 {

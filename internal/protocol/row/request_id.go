@@ -2,6 +2,7 @@ package row
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"time"
 )
@@ -24,6 +25,15 @@ func NewRequestID(issueTime time.Time) RequestID {
 
 // GetIssueTime returns the issue time in Unix microseconds.
 func (id RequestID) GetIssueTime() int64 { return int64(binary.BigEndian.Uint64(id[:])) }
+
+// Validate refuses an id without an issue time, whose duplicate could not be told from a first
+// attempt once its region has forgotten it.
+func (id RequestID) Validate() error {
+	if issueTime := id.GetIssueTime(); issueTime <= 0 && !id.IsZero() {
+		return fmt.Errorf("request id has issueTime=%d, expected the time of its first use: %w", issueTime, ErrInvalid)
+	}
+	return nil
+}
 
 // GetFingerprint returns the four bytes after the issue time. They are random, unless
 // the client set them to a hash of the write, for ConditionNewFingerprint.

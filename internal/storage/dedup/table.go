@@ -125,21 +125,6 @@ func BindToRow(id row.RequestID, key []byte) row.RequestID {
 	return id
 }
 
-// AssignIssueTime completes an id that has no issue time, or its BindToRow, with the
-// bucket that holds it, or else with the current one. So such an id is never stale:
-// once it is forgotten, it applies again.
-func (t *Table) AssignIssueTime(id row.RequestID, now int64) row.RequestID {
-	offset := id.GetIssueTime()
-	for _, bucket := range t.buckets {
-		binary.BigEndian.PutUint64(id[:], uint64(bucket.number<<bucketTimeBits|offset))
-		if entry := NewEntry(id, nil); bucket.members[entry.group]&entry.members != 0 {
-			return id
-		}
-	}
-	binary.BigEndian.PutUint64(id[:], uint64(max(t.Floor, now)>>bucketTimeBits<<bucketTimeBits|offset))
-	return id
-}
-
 // HasFingerprint reports whether a remembered id has fingerprint.
 func (t *Table) HasFingerprint(fingerprint uint32) bool {
 	for _, bucket := range slices.Backward(t.buckets) {

@@ -152,6 +152,9 @@ func writeRandomFile(t *testing.T, g *generator, files *store, expected *model.T
 	expected.AdvanceClock(files.retention.Now)
 	mutate := func(key string, operations []row.Operation) {
 		files.mutateRow(key, operations...)
+		for index := range operations { // A region would have resolved the timestamps that a future cell raises.
+			operations[index].Timestamp = operations[index].GetTimestamp(files.retention.Now)
+		}
 		_, err := expected.Mutate(key, &row.Mutation{Operations: operations})
 		require.NoError(t, err)
 	}

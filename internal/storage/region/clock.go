@@ -181,7 +181,7 @@ func (r *Region) advanceClock() (lag int64) {
 		return 0
 	}
 	r.logTime(now)
-	if !r.canCommitClock(now) {
+	if !r.canCommitClock() {
 		return 0
 	}
 	return now.getExpiryTime() - limitExpiry(r.timestamp, r.expiryLimit)

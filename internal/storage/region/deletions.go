@@ -19,10 +19,18 @@ const (
 	fullDiskPurgeAge = 2 * time.Second
 )
 
-// trackRecordEffects tells the scheduler and the next flush what a record does to the buffer.
+// trackRecordEffects tells later writes, the scheduler and the next flush what a record does to the buffer.
 func (b *writeBuffer) trackRecordEffects(applied *record) {
 	delta, isDelta := &applied.delta, applied.kind == recordDelta
-	b.hasCells = b.hasCells || isDelta && delta.HasCells()
+	if isDelta && delta.HasCells() {
+		b.hasCells, b.maxCellTimestamp = true, max(b.maxCellTimestamp, delta.MinTimestamp)
+	}
+	if isDelta && delta.Flags&row.MultiTimestamp != 0 {
+		var cells row.CellReader
+		for cells.Reset(&delta.Row); cells.Next(); {
+			b.maxCellTimestamp = max(b.maxCellTimestamp, cells.Cell.Timestamp)
+		}
+	}
 	deletesCells := isDelta && (delta.Flags&row.Complete != 0 || len(delta.Tombstones) > 0)
 	if deletesCells {
 		b.deletedKeys.addDeletion(delta)

@@ -37,7 +37,7 @@ type Config struct {
 	GetFreeBytes func() (freeBytes int64, isLimit bool)
 	// IsServerDown, unless nil, reports whether a server is dead or does not answer. Repair soon removes such a one from the replica sets.
 	IsServerDown func(serverID uint64) bool
-	// NeedsUnboundRequestIDs, unless nil, reports whether a region may move to a server that does not know dedup.BindToRow.
+	// NeedsUnboundRequestIDs has no effect.
 	NeedsUnboundRequestIDs func() bool
 	// WaitForMetastore, unless nil, returns nil when the store of manifests has answered a linearizable read.
 	WaitForMetastore func(context.Context) error

@@ -29,10 +29,3 @@ func (r *Region) CountStoredRequestEntries() (entryCount int, err error) {
 	}
 	return entryCount, nil
 }
-
-// DisableHolds makes the region treat native writes as a server of 0.4.0 does.
-func (r *Region) DisableHolds() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.milliseconds.hasRoundingCaller = false
-}

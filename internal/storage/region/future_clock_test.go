@@ -229,7 +229,7 @@ func TestOnlyReadsOfExpiredCellsAreRefusedWhileNothingCanBeStored(t *testing.T) 
 			unexpired := setVersion("q", startTime+600*second, "v")
 			h.applyOperations("a", unexpired)
 			h.applyOperations("b", setCell("q", "v"))
-			h.applyOperations("c", unexpired, setCell("q", "v"))
+			h.applyOperations("c", setCell("q", "v"), unexpired)
 			if isFlushed {
 				h.flushRegion()
 			}

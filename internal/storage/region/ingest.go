@@ -43,6 +43,8 @@ type Ingestion struct {
 	Guard Guard
 	// ClockRepairMark is that of the manifest at the ingestion's beginning.
 	ClockRepairMark int64
+	// DeletedKeys, unless nil, is a range that Commit will delete, so that its future cells raise no timestamp.
+	DeletedKeys *row.Range
 
 	region *Region
 	job    *job
@@ -56,6 +58,11 @@ type Ingestion struct {
 	combiner      merge.Combiner
 	lastKey       []byte
 	rowCount      int64
+	// isRowDeleted is set if no stored cell of lastKey will remain.
+	isRowDeleted bool
+	// pinFutureCells sets these.
+	beginSources                       *sourceSet
+	beginReadPoint, maxStoredTimestamp int64
 	// deletionTimestamp is deletedNow once a mutation has deleted its row.
 	deletionTimestamp int64
 	// isTimestampPersistent is set by PersistTimestamp.
@@ -67,19 +74,11 @@ type Ingestion struct {
 // BeginIngestion starts a file whose cells without a timestamp get the current one, so
 // they replace no write that is acknowledged later. The caller must Release the result.
 func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
-	r.mutex.Lock()
-	manifest, now, err := r.manifest, r.getWriteTime(), cmp.Or(r.state.checkOwned(), r.writeLoad.checkGrowth())
-	r.mutex.Unlock()
-	switch {
-	case err != nil:
+	begun, manifest, err := r.newIngestion()
+	if err != nil {
 		return nil, err
-	case len(manifest.Files) >= maxIngestedFileCount:
-		return nil, fmt.Errorf("ingest into region %d: its %d files are waiting for a compaction: %w", r.id, len(manifest.Files), ErrOverloaded)
-	case now.clusterTime == 0:
-		return nil, fmt.Errorf("ingest into region %d: %w", r.id, errNoClusterTime)
 	}
-	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
-	begun := &Ingestion{UploadID: rand.Uint64(), ClockRepairMark: manifest.ClockRepairMark, region: r, cancel: cancel, schema: manifest.Schema, beginTime: now, cellTimestamp: now.cellTimestamp}
+	ctx, begun.cancel = syncutil.LinkContexts(ctx, r.lifetime)
 	begun.job = r.engine.newJob(ctx, r.keys, manifest, pb.FilePurpose_FILE_PURPOSE_BULK)
 	begun.sink = begun.job.newRowSink(manifest.Schema, &r.engine.memory.ingestions, ingestionBufferBytes)
 	begun.sink.chargeBuffers()
@@ -87,11 +86,27 @@ func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
 		begun.Release()
 		return nil, fmt.Errorf("ingest into region %d: other ingestions hold %d bytes: %w", r.id, r.engine.memory.ingestions.Load(), ErrOverloaded)
 	}
-	if err := r.reserveTimestamp(ctx, now); err != nil {
+	if err := r.reserveTimestamp(ctx, begun.beginTime); err != nil {
 		begun.Release()
 		return nil, fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrUnavailable)
 	}
 	return begun, nil
+}
+
+func (r *Region) newIngestion() (*Ingestion, *pb.Manifest, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	manifest, now := r.manifest, r.getWriteTime()
+	switch err := cmp.Or(r.state.checkOwned(), r.writeLoad.checkGrowth()); {
+	case err != nil:
+		return nil, nil, err
+	case len(manifest.Files) >= maxIngestedFileCount:
+		return nil, nil, fmt.Errorf("ingest into region %d: its %d files are waiting for a compaction: %w", r.id, len(manifest.Files), ErrOverloaded)
+	case now.clusterTime == 0:
+		return nil, nil, fmt.Errorf("ingest into region %d: %w", r.id, errNoClusterTime)
+	}
+	begun := &Ingestion{UploadID: rand.Uint64(), ClockRepairMark: manifest.ClockRepairMark, region: r, schema: manifest.Schema, beginTime: now, cellTimestamp: now.cellTimestamp}
+	return begun, manifest, begun.pinFutureCells()
 }
 
 // exceedsMemory reports whether the server's ingestions hold over limitPercent of their limit
@@ -173,6 +188,10 @@ func (i *Ingestion) Done() <-chan struct{} { return i.job.ctx.Done() }
 func (i *Ingestion) Release() {
 	i.sink.memory.releaseAll()
 	i.job.releaseFiles()
+	if i.beginSources != nil {
+		i.beginSources.releaseReference()
+		i.beginSources = nil
+	}
 	i.cancel()
 }
 

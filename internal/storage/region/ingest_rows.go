@@ -36,7 +36,7 @@ func (i *Ingestion) AddRows(source MutationReader) error {
 		if bytes.Compare(key, i.lastKey) <= 0 {
 			return fmt.Errorf("row %.64q follows row %.64q, expected ascending keys: %w", key, i.lastKey, ErrInvalid)
 		}
-		i.lastKey = append(i.lastKey[:0], key...)
+		i.lastKey, i.isRowDeleted = append(i.lastKey[:0], key...), i.DeletedKeys != nil && i.DeletedKeys.Contains(key)
 		if err := i.addRow(source); err != nil {
 			return fmt.Errorf("row %.64q: %w", i.lastKey, err)
 		}
@@ -85,14 +85,18 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 	if err := checkTimestamps(i.schema, mutation, i.beginTime); err != nil {
 		return nil, err
 	}
-	delta := i.combiner.BuildDelta(i.lastKey, mutation.Operations, i.cellTimestamp, i.getRetention())
+	operations, err := i.raiseTimestamps(mutation)
+	if err != nil {
+		return nil, err
+	}
+	delta := i.combiner.BuildDelta(i.lastKey, operations, i.cellTimestamp, i.getRetention())
 	// The buffers keep the size of the largest mutation.
 	if bufferBytes := int64(ingestionBufferBytes + row.OperationBytes*len(mutation.Operations) + 2*delta.GetSize()); bufferBytes > i.sink.bufferBytes {
 		i.sink.bufferBytes = bufferBytes
 		i.sink.chargeBuffers()
 	}
 	if delta.Flags&row.Complete != 0 {
-		i.deletionTimestamp = deletedNow
+		i.deletionTimestamp, i.isRowDeleted = deletedNow, true
 	}
 	return delta, nil
 }

@@ -50,9 +50,6 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 		return err
 	}
 	manifest = proto.CloneOf(manifest)
-	if r.engine.mayMoveToEarlierRelease() {
-		horizon.Unused = nil // That release would keep the field, and drop the ids.
-	}
 	horizon.StoreInManifest(manifest)
 	manifest.OpenClaims = openClaims
 	manifest.ExpiryLimit = raiseExpiryLimit(expiryLimit, manifest)
@@ -108,10 +105,6 @@ func raiseExpiryLimit(expiryLimit int64, manifest *pb.Manifest) int64 {
 		return 0
 	}
 	return max(expiryLimit, getFlushedExpiryTime(manifest))
-}
-
-func (e *Engine) mayMoveToEarlierRelease() bool {
-	return e.config.NeedsUnboundRequestIDs != nil && e.config.NeedsUnboundRequestIDs()
 }
 
 func clearFinishedSchemaChange(manifest *pb.Manifest) {

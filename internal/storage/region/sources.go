@@ -31,6 +31,9 @@ type sourceSet struct {
 	tailCount int
 	// lagging is nil, or the rows to which the TTL clock of manifest does not apply.
 	lagging *laggingRows
+	// getMaxCellTimestamp caches these under the region's mutex.
+	maxFileTimestamp    int64
+	hasMaxFileTimestamp bool
 }
 
 // With minTailedFileCount files or more, a short scan first tries the newest

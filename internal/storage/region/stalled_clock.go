@@ -70,23 +70,9 @@ func (r *Region) canAdvanceClock() bool {
 	return r.state == stateWritable || r.state == statePaused && r.isFlushingForPause
 }
 
-// canCommitClock reports whether the manifest may take the TTL clock of now. The caller holds the mutex.
-func (r *Region) canCommitClock(now writeTime) bool {
-	return r.canAdvanceClock() && len(r.deferred) == 0 && r.canBindNextOwner(now)
-}
-
-// canBindNextOwner reports whether every later owner would obey a manifest with the TTL clock of now.
-// Earlier releases prefer the expiryLimit of the last record. The caller holds the mutex.
-func (r *Region) canBindNextOwner(now writeTime) bool {
-	if !r.engine.mayMoveToEarlierRelease() {
-		return true
-	}
-	for offset := range r.pending.count {
-		if r.pending.getReply(offset).expiryLimit != 0 {
-			return false
-		}
-	}
-	return cmp.Or(now.expiryLimit, r.undecided.clock.expiryLimit, r.durableExpiryLimit.Load()) == 0
+// canCommitClock reports whether the manifest may take the current TTL clock. The caller holds the mutex.
+func (r *Region) canCommitClock() bool {
+	return r.canAdvanceClock() && len(r.deferred) == 0
 }
 
 // commitClock raises the clock of the next record before that of the reads, so no write has to pause.
@@ -97,7 +83,8 @@ func (r *Region) commitClock() error {
 	return r.commitChange(r.lifetime, manifestUpdate{update: func(manifest *pb.Manifest) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if now := r.getWriteTime(); r.canCommitClock(now) {
+		if r.canCommitClock() {
+			now := r.getWriteTime()
 			r.trackCellTime(now.timestamp, now.clusterTime)
 			r.timestamp, r.expiryLimit = now.timestamp, now.expiryLimit
 			manifest.RaiseExpiryTime(now.getExpiryTime())
@@ -111,10 +98,10 @@ func (r *Region) commitClock() error {
 func (r *Region) CommitUndecidedClock(commit func(expiryTime int64) error) error {
 	r.mutex.Lock()
 	now := r.getWriteTime()
-	canCommit, clocks := r.canBindNextOwner(now), &pb.Manifest{TimestampMark: r.readPoint.Load(), ExpiryLimit: r.durableExpiryLimit.Load()}
+	clocks := &pb.Manifest{TimestampMark: r.readPoint.Load(), ExpiryLimit: r.durableExpiryLimit.Load()}
 	r.mutex.Unlock()
 	expiryTime := max(now.getExpiryTime(), r.undecided.clock.getExpiryTime())
-	if !r.hasRefusedRead.Swap(false) || expiryTime <= getFlushedExpiryTime(clocks) || !canCommit {
+	if !r.hasRefusedRead.Swap(false) || expiryTime <= getFlushedExpiryTime(clocks) {
 		return nil
 	}
 	err := commit(expiryTime)

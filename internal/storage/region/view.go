@@ -178,6 +178,15 @@ func (s *readScratch) prepareQuery(set *sourceSet, readPoint, expiryTime int64, 
 	}
 }
 
+// readRow runs the query for one row. The result is empty, not nil, if that has no selected cell.
+func (s *readScratch) readRow(key []byte) (*row.Row, error) {
+	selected, err := s.reader.GetRow(&s.query, key)
+	if selected == nil {
+		return &row.Row{}, err
+	}
+	return selected, err
+}
+
 func (e *Engine) releaseReadScratch(scratch *readScratch) {
 	scratch.snapshots[0].Release()
 	scratch.snapshots[1].Release()

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -20,8 +21,8 @@ type write struct {
 	done     func(row.Result, error)
 	// deletionCheck is that of record.
 	deletionCheck []byte
-	// hasSequentialID is that of RowWrite.
-	hasSequentialID bool
+	// These are those of RowWrite.
+	hasGeneratedID, hasSequentialID bool
 	// releaseUptime is that of pendingReply.
 	releaseUptime time.Duration
 	// retryUptime is zero, or when the millisecond ends for which the write is deferred.
@@ -66,8 +67,9 @@ type RowWrite struct {
 	Mutation *row.Mutation
 	Done     func(row.Result, error)
 	Guard    Guard
-	// HasSequentialID is set if a client generated ID as one of a sequence; see row.RequestID.IsSuccessorOf.
-	HasSequentialID bool
+	// HasGeneratedID is set if a client generated ID for a batch, so that no other row has it.
+	// HasSequentialID is set if it also follows the previous one; see row.RequestID.IsSuccessorOf.
+	HasGeneratedID, HasSequentialID bool
 	// MutateGroup sets IsLogged if the mutation is in the log, so that no later write
 	// to the region survives without it. Otherwise it was refused, or may still be.
 	IsLogged bool
@@ -79,7 +81,7 @@ func (r *Region) MutateGroup(group []RowWrite) {
 	var writes [MaxGroupSize]write
 	for index, member := range group {
 		writes[index] = r.newRowWrite(member.ID, member.Key, member.Mutation, member.Done)
-		writes[index].guard, writes[index].hasSequentialID = member.Guard, member.HasSequentialID
+		writes[index].guard, writes[index].hasGeneratedID, writes[index].hasSequentialID = member.Guard, member.HasGeneratedID, member.HasSequentialID
 	}
 	r.submitWrites(writes[:len(group)])
 	for index := range group {
@@ -90,7 +92,7 @@ func (r *Region) MutateGroup(group []RowWrite) {
 func (r *Region) newRowWrite(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) write {
 	err := r.checkKey(key)
 	if err == nil {
-		err = mutation.Validate()
+		err = cmp.Or(mutation.Validate(), id.Validate())
 	}
 	return write{id: id, key: key, mutation: mutation, done: done, refusal: err}
 }
@@ -99,7 +101,7 @@ func (r *Region) newRowWrite(id row.RequestID, key []byte, mutation *row.Mutatio
 // keys.Start. done runs as for Mutate, with the end of the deleted range. For a
 // duplicate that is the original's end, which may predate a split or merge.
 func (r *Region) DeleteRange(id row.RequestID, keys row.Range, check change.DeletionCheck, guard Guard, done func(endKey []byte, err error)) {
-	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
+	if err := errors.Join(id.Validate(), keys.Validate(), r.checkContains(keys.Start)); err != nil {
 		done(nil, err)
 		return
 	}

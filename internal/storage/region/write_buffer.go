@@ -32,6 +32,7 @@ type writeBuffer struct {
 	referenceCount atomic.Int32
 	// trackRecordEffects sets these.
 	hasCells          bool
+	maxCellTimestamp  int64
 	deletionCount     atomic.Uint64
 	deletionTimestamp int64
 	// measuredCount is deletionCount at the last measurement. It belongs to the scheduler.

@@ -116,7 +116,8 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if err := r.checkResendVersion(executed, now); err != nil {
 		return err
 	}
-	needsRead := needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation)
+	needsRead := needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||
+		resolve.MayFollowFutureVersion(executed.mutation, now.cellTimestamp, set.getMaxCellTimestamp())
 	if needsRead {
 		resolved := executed.resolution
 		if resolved == nil {

@@ -29,9 +29,7 @@ func (m *millisecondState) markResult(result encodedResult, mutation *row.Mutati
 func (r *Region) inheritMillisecondState() {
 	markedTimestamp := r.requestIDs.GetLastUnheldTimestamp()
 	r.milliseconds.hasRoundingCaller, r.milliseconds.lastUnheldTimestamp = markedTimestamp != 0, r.timestamp
-	// A server of an earlier release may have owned the region since the mark. It keeps marks, but holds no write.
-	mayHaveOldServers := r.engine.config.NeedsUnboundRequestIDs
-	if markedTimestamp != 0 && (mayHaveOldServers == nil || !mayHaveOldServers()) {
+	if markedTimestamp != 0 {
 		r.milliseconds.lastUnheldTimestamp = min(markedTimestamp, r.timestamp)
 	}
 }

@@ -8,14 +8,11 @@ import (
 // findRequest returns the id under which the write was applied, or is to be logged. The caller holds the mutex.
 //
 // A caller may give one id to several rows, so a mutation's id is stored bound to its row.
-// A sequential id is unique, and stays unbound to share a bitmap. An earlier attempt may
-// have been stored in either form.
+// A sequential id is unique, and stays unbound to share a bitmap. An earlier attempt of a
+// generated id may have been stored in either form.
 func (r *Region) findRequest(executed *write, now int64) (storedID row.RequestID, result encodedResult, isApplied bool, err error) {
 	table, storedID, boundID := &r.requestIDs, executed.id, dedup.BindToRow(executed.id, executed.key)
 	table.FollowTime(now)
-	if storedID.GetIssueTime() == 0 {
-		storedID, boundID = table.AssignIssueTime(storedID, now), table.AssignIssueTime(boundID, now)
-	}
 	if result, isApplied = table.GetResult(boundID); isApplied {
 		return boundID, result, true, nil
 	}
@@ -25,6 +22,10 @@ func (r *Region) findRequest(executed *write, now int64) (storedID row.RequestID
 	if err != nil && !executed.hasSequentialID && table.IsUnusedTime(storedID.GetIssueTime(), now, window) {
 		err = nil
 	}
+	// Before cluster version 3 every id was stored unbound, so this one may be that of another row.
+	if isApplied && executed.mutation != nil && !executed.hasGeneratedID {
+		return storedID, nil, false, &dedup.StaleRequestError{RegionTime: now}
+	}
 	if isApplied || err != nil {
 		return storedID, result, isApplied, err
 	}
@@ -32,8 +33,7 @@ func (r *Region) findRequest(executed *write, now int64) (storedID row.RequestID
 	if window == dedup.MinWindow {
 		err = table.CheckLead(storedID.GetIssueTime(), now, window)
 	}
-	needsUnboundIDs := r.engine.config.NeedsUnboundRequestIDs
-	if executed.mutation != nil && !executed.hasSequentialID && (needsUnboundIDs == nil || !needsUnboundIDs()) {
+	if executed.mutation != nil && !executed.hasSequentialID {
 		storedID = boundID
 	}
 	return storedID, nil, false, err

@@ -22,33 +22,66 @@ func (h *harness) submitBeforeStepBack(id row.RequestID, key string, operations 
 }
 
 func TestSharedRequestIDAppliesOncePerRow(t *testing.T) {
-	for _, issueTime := range []int64{startTime, 0} {
-		runWithDefaultRegion(t, func(h *harness) {
-			id := newRequestID(issueTime, 1)
-			for index, interrupt := range interruptions {
-				interrupt(h)
-				h.advanceTime(5 * time.Second)
-				for _, key := range []string{"a", "b", "y", "z"}[:index+1] {
-					outcome := h.submitMutation(id, key, appendValue(key))
-					require.NoError(h.t, outcome.err)
-					require.Equal(h.t, key, string(outcome.result.Cells[0].Value))
-					require.Equal(h.t, key, h.getValues(key))
-				}
+	runWithDefaultRegion(t, func(h *harness) {
+		id := newRequestID(startTime, 1)
+		for index, interrupt := range interruptions {
+			interrupt(h)
+			h.advanceTime(5 * time.Second)
+			for _, key := range []string{"a", "b", "y", "z"}[:index+1] {
+				outcome := h.submitMutation(id, key, appendValue(key))
+				require.NoError(h.t, outcome.err)
+				require.Equal(h.t, key, string(outcome.result.Cells[0].Value))
+				require.Equal(h.t, key, h.getValues(key))
 			}
-		})
-	}
+		}
+	})
 }
 
-func TestRequestIDAppliesOnceAcrossFinalization(t *testing.T) {
-	needsUnboundIDs := false
-	runWithRegion(t, region.Config{NeedsUnboundRequestIDs: func() bool { return needsUnboundIDs }}, &pb.Family{MaxVersions: 1}, func(h *harness) {
+// submitBatchEntry appends "a" with an id that a client generated. A sequential one is stored
+// without its row, as every id was before cluster version 3.
+func (h *harness) submitBatchEntry(id row.RequestID, key string, isSequential bool) error {
+	replies := make(chan error, 1)
+	h.region.MutateGroup([]region.RowWrite{{
+		ID: id, Key: []byte(key), Mutation: &row.Mutation{Operations: []row.Operation{appendValue("a")}},
+		HasGeneratedID: true, HasSequentialID: isSequential, Done: func(_ row.Result, err error) { replies <- err },
+	}})
+	return <-replies
+}
+
+func TestGeneratedRequestIDAppliesOnceInEitherForm(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
 		for index, key := range []string{"bound first", "unbound first"} {
 			for attempt := range 2 {
-				needsUnboundIDs = attempt != index
-				require.NoError(h.t, h.submitMutation(newRequestID(startTime, uint64(index+1)), key, appendValue("a")).err)
+				require.NoError(h.t, h.submitBatchEntry(newRequestID(startTime, uint64(index+1)), key, attempt != index))
 			}
 			require.Equal(h.t, "a", h.getValues(key))
 		}
+	})
+}
+
+func TestRequestIDThatIsStoredWithoutItsRowAcknowledgesNoWrite(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		id := newRequestID(startTime, 1)
+		require.NoError(h.t, h.submitBatchEntry(id, "first", true))
+		for _, interrupt := range interruptions {
+			interrupt(h)
+			for _, key := range []string{"first", "second"} {
+				require.ErrorAs(h.t, h.submitMutation(id, key, appendValue("b")).err, new(*dedup.StaleRequestError))
+			}
+		}
+		require.Equal(h.t, "a", h.getValues("first"))
+		require.Empty(h.t, h.getValues("second"))
+	})
+}
+
+func TestRequestIDWithoutIssueTimeIsRefused(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		for _, issueTime := range []int64{0, -1} {
+			require.ErrorIs(h.t, h.submitMutation(newRequestID(issueTime, 1), "r", appendValue("a")).err, region.ErrInvalid)
+			_, err := h.region.ApplyDeleteRange(newRequestID(issueTime, 1), row.Range{})
+			require.ErrorIs(h.t, err, region.ErrInvalid)
+		}
+		require.Empty(h.t, h.getValues("r"))
 	})
 }
 

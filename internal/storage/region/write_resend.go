@@ -29,7 +29,7 @@ func (r *Region) checkResend(executed *write, now writeTime) (result encodedResu
 		return r.requestIDs.AppendResendMark((&row.Result{Matched: isAdmitted}).Append([]byte{resultValue}), executed.id, executed.key), isAdmitted
 	case executed.mutation.Flags&row.SkipsResend != 0 && r.requestIDs.HasCallFingerprint(executed.id, executed.key):
 		return encodeResult(&row.Result{Matched: true}), false
-	case executed.id.GetIssueTime() != 0 && r.requestIDs.HasLaterResend(executed.id, executed.key):
+	case !executed.id.IsZero() && r.requestIDs.HasLaterResend(executed.id, executed.key):
 		return encodeRejection(errOvertaken), false
 	default:
 		return nil, true

@@ -23,29 +23,38 @@ type resolution struct {
 }
 
 // resolveMutation evaluates mutation as the write at now, which is after
-// every write in set.
+// every write in set. maxStoredTimestamp is the getMaxCellTimestamp of set.
 func (e *Engine) resolveMutation(
-	set *sourceSet, now writeTime, key []byte, mutation *row.Mutation, memory *admission.Reservation, mayBlock bool,
+	set *sourceSet, maxStoredTimestamp int64, now writeTime, key []byte, mutation *row.Mutation, memory *admission.Reservation, mayBlock bool,
 ) (*resolution, error) {
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
 	expiryTime, readExpiryTime := now.getExpiryTime(), int64(noExpiry)
-	readRow := func(selection *row.Selection) (*row.Row, error) {
+	prepareQuery := func(selection *row.Selection) {
 		scratch.prepareQuery(set, now.timestamp, expiryTime, selection, mayBlock)
 		scratch.query.Memory = memory
 		if !mayBlock { // The caller holds the region's mutex.
 			scratch.query.MaxDeltaBytes = admission.MaxSmallBytes
 		}
-		current, err := scratch.reader.GetRow(&scratch.query, key)
-		if current == nil {
-			return &row.Row{}, err
+	}
+	readers := resolve.Readers{ReadRow: func(selection *row.Selection) (*row.Row, error) {
+		prepareQuery(selection)
+		current, err := scratch.readRow(key)
+		if len(current.Key) > 0 {
+			readExpiryTime = min(readExpiryTime, getFirstExpiryTime(set.schema, selection, current))
 		}
-		readExpiryTime = min(readExpiryTime, getFirstExpiryTime(set.schema, selection, current))
 		return current, err
+	}}
+	if resolve.MayFollowFutureVersion(mutation, now.cellTimestamp, maxStoredTimestamp) {
+		readers.ReadFutureCells = func(selection *row.Selection) (*row.Row, error) {
+			prepareQuery(selection)
+			scratch.omitFilesUpTo(set, now.cellTimestamp)
+			return scratch.readRow(key)
+		}
 	}
 	times := resolve.Times{CellTimestamp: now.cellTimestamp, Granularity: now.granularity, ExpiryTime: expiryTime, MinRoundedTimestamp: now.minRoundedTimestamp}
 	times.UnheldTimes = now.getUnheldTimes(mutation)
-	outcome, err := resolve.EvaluateMutation(mutation, set.schema, times, memory, readRow)
+	outcome, err := resolve.EvaluateMutation(mutation, set.schema, times, memory, readers)
 	switch {
 	case err != nil:
 		return nil, err
@@ -72,7 +81,7 @@ func getFirstExpiryTime(schema *pb.Schema, selection *row.Selection, selected *r
 // resolveWithMutex returns ErrWouldBlock if the row is large or needs a file.
 func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now writeTime, executed *write) (*resolution, error) {
 	scratch.allowance = admission.NewAllowance(admission.MaxSmallBytes)
-	resolved, err := r.engine.resolveMutation(set, now, executed.key, executed.mutation, &scratch.allowance, false)
+	resolved, err := r.engine.resolveMutation(set, set.getMaxCellTimestamp(), now, executed.key, executed.mutation, &scratch.allowance, false)
 	if errors.Is(err, admission.ErrExhausted) {
 		return nil, ErrWouldBlock
 	}
@@ -84,12 +93,12 @@ func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now wri
 func (r *Region) resolveWithoutMutex(deferred *write) error {
 	set, _ := r.acquireSources()
 	defer set.releaseReference()
-	now, previousTimestamp := r.getWriteTime(), r.timestamp
+	now, previousTimestamp, maxStoredTimestamp := r.getWriteTime(), r.timestamp, set.getMaxCellTimestamp()
 	r.mutex.Unlock()
 	var resolved *resolution
 	deferred.memory.Release()
 	err := deferred.memory.Run(r.lifetime, deferredMemoryTimeout, func() (err error) {
-		resolved, err = r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, deferred.memory, true)
+		resolved, err = r.engine.resolveMutation(set, maxStoredTimestamp, now, deferred.key, deferred.mutation, deferred.memory, true)
 		return err
 	})
 	r.mutex.Lock()

@@ -194,22 +194,6 @@ func TestForgottenRequestIDIsRefusedAcrossRestart(t *testing.T) {
 	})
 }
 
-func TestRequestIDWithoutIssueTimeAppliesOncePerWindow(t *testing.T) {
-	runWithDefaultRegion(t, func(h *harness) {
-		id := newRequestID(0, 1)
-		for _, step := range []struct {
-			elapsed       time.Duration
-			expectedValue string
-		}{{0, "a"}, {time.Minute, "a"}, {2 * time.Minute, "aa"}, {0, "aa"}} {
-			h.advanceTime(step.elapsed)
-			h.compactRegion()
-			h.restartRegion()
-			require.NoError(h.t, h.submitMutation(id, "r", appendValue("a")).err)
-			require.Equal(h.t, step.expectedValue, h.getValues("r"))
-		}
-	})
-}
-
 func TestWrongClocksDoNotBreakDeduplication(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		ids := []row.RequestID{newRequestID(startTime-86400*second, 1), newRequestID(startTime, 1), newRequestID(startTime+600*second, 1), newRequestID(startTime+86400*second, 1)}

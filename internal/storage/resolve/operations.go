@@ -27,7 +27,7 @@ type resolver struct {
 	operations   []row.Operation
 	result       row.Result
 	derivedBytes int
-	// setTimestamp is that of every operation with IsRoundedSet.
+	// setTimestamp is zero, or that of the operations with IsRoundedSet.
 	setTimestamp int64
 }
 
@@ -79,9 +79,9 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 	case row.DeleteRow:
 		r.columns.deleteRow()
 	case row.SetCell:
-		if IsRoundedSet(*operation) && r.now.Granularity <= 1 {
+		if timestamp := r.selectSetTimestamp(operation); timestamp != 0 {
 			operation = new(*operation)
-			operation.Timestamp = r.setTimestamp
+			operation.Timestamp = timestamp
 		}
 		r.insertVersion(row.Cell{
 			Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.GetTimestamp(r.now.CellTimestamp), Value: operation.Value,
@@ -89,6 +89,17 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 	}
 	r.operations = append(r.operations, *operation)
 	return nil
+}
+
+// selectSetTimestamp returns zero if a SetCell keeps its Timestamp.
+func (r *resolver) selectSetTimestamp(operation *row.Operation) (timestamp int64) {
+	if isServerSet(operation) {
+		timestamp = r.selectRaisedTimestamp(operation)
+	}
+	if timestamp == 0 && IsRoundedSet(*operation) && r.now.Granularity <= 1 {
+		return r.setTimestamp
+	}
+	return timestamp
 }
 
 func (r *resolver) insertVersion(cell row.Cell) {

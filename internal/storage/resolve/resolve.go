@@ -57,9 +57,17 @@ type Outcome struct {
 // RowReader returns the selected cells of the mutated row, valid until its next call.
 type RowReader func(*row.Selection) (*row.Row, error)
 
+// Readers read the mutated row.
+type Readers struct {
+	ReadRow RowReader
+	// ReadFutureCells may omit the cells up to Times.CellTimestamp. It is nil unless MayFollowFutureVersion.
+	ReadFutureCells RowReader
+}
+
 // EvaluateMutation reads the cells on which mutation depends, and charges their copies
 // to memory. The families of mutation must be in schema.
-func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memory *admission.Reservation, readRow RowReader) (Outcome, error) {
+func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memory *admission.Reservation, readers Readers) (Outcome, error) {
+	readRow := readers.ReadRow
 	isSelectionMatch, err := matchSelections(&mutation.Condition, memory, readRow)
 	if err != nil {
 		return Outcome{}, err
@@ -103,6 +111,11 @@ func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memo
 	}
 	if state.setTimestamp, err = chooseSetTimestamp(operations, schema, now, readRow); err != nil {
 		return Outcome{}, err
+	}
+	if readers.ReadFutureCells != nil {
+		if err := state.loadFutureVersions(operations, readers.ReadFutureCells); err != nil {
+			return Outcome{}, err
+		}
 	}
 	if rejection := state.applyOperations(operations); rejection != nil {
 		return Outcome{Rejection: rejection}, nil

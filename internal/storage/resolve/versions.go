@@ -28,6 +28,8 @@ type columnVersions struct {
 	versions *btree.BTreeG[cellVersion]
 	// needsRewrite is set once the deletion of a time range has removed a version.
 	needsRewrite bool
+	// raisedTimestamp is the last result of selectRaisedTimestamp, which the mutation's later cells share.
+	raisedTimestamp int64
 }
 
 type cellVersion struct {

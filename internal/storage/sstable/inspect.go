@@ -3,6 +3,7 @@ package sstable
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -17,6 +18,14 @@ func (r *Reader) GetProperties() (Properties, error) {
 		return Properties{}, err
 	}
 	return file.Properties, nil
+}
+
+// GetTimestampBound returns Properties.MaxTimestamp, or math.MaxInt64 if that would need I/O.
+func (r *Reader) GetTimestampBound() (timestamp int64, isExact bool) {
+	if file := r.metadata.Load(); file != nil {
+		return file.MaxTimestamp, true
+	}
+	return math.MaxInt64, false
 }
 
 // ReadSideBlock returns the data given to Writer.SetSideBlock, or nil.

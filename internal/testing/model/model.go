@@ -74,12 +74,13 @@ func (t *Table) Mutate(key string, mutation *row.Mutation) (row.Result, error) {
 	if mutation.Condition.Kind != row.ConditionNone && !result.Matched {
 		operations = mutation.ElseOperations
 	}
+	raisedTimestamps := map[[2]string]int64{}
 	for _, operation := range operations {
 		switch operation.Kind {
 		case row.SetCell:
 			cell := row.Cell{Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.Timestamp, Value: operation.Value}
 			if cell.Timestamp == row.ServerTimestamp {
-				cell.Timestamp = t.clock
+				cell.Timestamp = t.selectServerTimestamp(cells, cell.GetColumn(), raisedTimestamps)
 			}
 			cells = t.setCell(cells, cell)
 		case row.Increment, row.Append:
@@ -139,6 +140,20 @@ func (t *Table) setCell(cells []row.Cell, cell row.Cell) []row.Cell {
 		cells = slices.Delete(cells, index, index+1)
 	}
 	return t.applyLimits(slices.Insert(cells, index, cell))
+}
+
+// selectServerTimestamp returns the clock, or the timestamp above the column's newest if that is in
+// the future. raisedTimestamps has the mutation's earlier results of that kind, which it uses again.
+func (t *Table) selectServerTimestamp(cells []row.Cell, column row.Column, raisedTimestamps map[[2]string]int64) int64 {
+	newest, _ := findNewest(cells, column)
+	if newest.Timestamp <= t.clock {
+		return t.clock
+	}
+	name := [2]string{string(column.Family), string(column.Qualifier)}
+	if raisedTimestamps[name] != newest.Timestamp {
+		raisedTimestamps[name] = newest.Timestamp + 1
+	}
+	return raisedTimestamps[name]
 }
 
 // modifyCell returns the cell that an Increment or Append writes. It is never

@@ -4,6 +4,41 @@ func init() { mutants = append(mutants, engineMutants...) }
 
 var engineMutants = []mutant{
 	{
+		"engine: a server timestamp is above a future cell of a file",
+		"storage/region/future_cells.go", "return max(maxTimestamp, s.maxFileTimestamp)", "return maxTimestamp",
+		"storage/region", "ServerTimestampIsAboveAFutureCell",
+	},
+	{
+		"engine: a file whose metadata is not loaded may have a future cell",
+		"storage/sstable/inspect.go", "return math.MaxInt64, false", "return math.MinInt64, false",
+		"storage/region", "ServerTimestampIsAboveAFutureCell",
+	},
+	{
+		"engine: a server timestamp is above every cell of a delta",
+		"storage/region/deletions.go", "max(b.maxCellTimestamp, cells.Cell.Timestamp)", "b.maxCellTimestamp",
+		"storage/region", "ServerTimestampIsAboveAFutureCell",
+	},
+	{
+		"engine: a server timestamp is above a future cell of a frozen memtable",
+		"storage/region/future_cells.go", "max(maxTimestamp, s.frozen.maxCellTimestamp)", "maxTimestamp + 0",
+		"storage/region", "ServerTimestampIsAboveAFutureCellDuringItsFlush",
+	},
+	{
+		"engine: an ingested server timestamp is above a future cell",
+		"storage/region/ingest.go", "begun.pinFutureCells()", "nil",
+		"storage/region", "ServerTimestampIsAboveAFutureCell",
+	},
+	{
+		"engine: an ingestion is above only the cells of its beginning",
+		"storage/region/future_cells.go", "i.beginSources, i.beginReadPoint, times", "i.beginSources, i.region.readPoint.Load(), times",
+		"storage/region", "IngestionBesideAFutureCell",
+	},
+	{
+		"engine: a request id without its row acknowledges no caller's write",
+		"storage/region/write_request_id.go", "&& !executed.hasGeneratedID", "&& false",
+		"storage/region", "RequestIDThatIsStoredWithoutItsRow",
+	},
+	{
 		"scan: the cursor advances only to the reply's key",
 		"../client/scan.go", "c.keys.Start = resumeKey", "c.keys.Start = append(resumeKey, 0)",
 		"../client", "ScanOfEveryPair|ScanAdvancesByTheReply",

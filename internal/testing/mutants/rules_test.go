@@ -372,11 +372,6 @@ var mutants = []mutant{
 		"server", "DelayedAttemptOverwritesNoLater",
 	},
 	{
-		"an id without issue time is not retried after its successor",
-		"../client/batch.go", "entry.abandonRepeatablePredecessors()", "",
-		"../client", "RetriesNoRepeatableWrite",
-	},
-	{
 		"start gate: a new group's term is above that of any slot left out",
 		"cluster/metastore/etcd/restart_plan.go", "return term + seedTermIncrement", "return term + 1",
 		"cluster/metastore/etcd", "DeclarationStartsFromAMajority",
