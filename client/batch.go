@@ -110,7 +110,7 @@ func (b *batch) abandonEntry(entry *batchEntry, err error) {
 // failEntry finishes entry, and records a row that it leaves unresolved.
 func (b *batch) failEntry(entry *batchEntry, err error) {
 	entry.finishEntry(nil, err)
-	if !errors.Is(entry.err, ErrOutcomeUnknown) {
+	if !errors.Is(entry.err, ErrOutcomeUnknown) && (entry.write == nil || !entry.write.isSharedID) {
 		return
 	}
 	if b.unresolvedKeys == nil {
@@ -177,7 +177,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 				distance, entry.predecessor = len(frame.entries)-predecessor.index, frame.entries[predecessor.index]
 			}
 			payload = clientrpc.AppendPredecessorDistance(payload, distance)
-			if entry.write.isCallerID {
+			if entry.write.isCallerID && !entry.write.isSharedID {
 				payload = clientrpc.MarkCallerID(payload)
 			}
 			latestWrites[string(entry.key)] = framePosition{frame, len(frame.entries)}
@@ -233,20 +233,8 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 		if err == nil {
 			b.replyBytes += len(reply)
 			entry.finishEntry(reply, nil)
-			entry.abandonRepeatablePredecessors()
 		} else {
 			b.scheduleRetry(entry, err)
-		}
-	}
-}
-
-// abandonRepeatablePredecessors ends the retries of the writes that precede the
-// acknowledged write e and have an id without issue time. They are in the log, and
-// would apply again, after e, once the region has forgotten their ids.
-func (e *batchEntry) abandonRepeatablePredecessors() {
-	for earlier := e.predecessor; earlier != nil && (!earlier.isDone || earlier.err != nil); earlier = earlier.predecessor {
-		if earlier.write.id.GetIssueTime() == 0 {
-			earlier.finishEntry(nil, ErrOutcomeUnknown)
 		}
 	}
 }

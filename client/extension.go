@@ -96,21 +96,7 @@ func (extensions) WithUnboundedUploadWait(t *Table) *Table {
 
 func (extensions) GetBufferedBytes(stored RangeRow) int { return stored.bufferedBytes }
 
-func (extensions) SetFingerprint(m *Mutation, fingerprint uint32) { m.fingerprint = fingerprint }
-
-func (extensions) SkipResend(m *Mutation, idSuffix, callNonce uint64) {
-	m.mutation.Flags, m.idSuffix, m.mutation.CallNonce = m.mutation.Flags|row.SkipsResend, idSuffix, callNonce
-}
-
 func (extensions) ReplaceFinerVersions(m *Mutation) { m.mutation.Flags |= row.ReplacesFinerVersions }
-
-func (extensions) ObserveRequestID(m *Mutation, observeID func(row.RequestID) error) {
-	m.observeID = observeID
-}
-
-func (extensions) NewFingerprintCondition() Condition {
-	return Condition{row.Condition{Kind: row.ConditionNewFingerprint}}
-}
 
 func (extensions) RoundToMilliseconds(m *Mutation) *Mutation {
 	m.mutation.Flags |= row.HasRoundingCaller

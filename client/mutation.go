@@ -8,10 +8,8 @@ import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 type Mutation struct {
 	key           []byte
 	id            row.RequestID
-	fingerprint   uint32
-	idSuffix      uint64
+	hasSharedID   bool
 	observeID     func(row.RequestID) error
-	resendCheck   *resendCheck
 	mutation      row.Mutation
 	isInElse      bool
 	allowsExpired bool

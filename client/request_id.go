@@ -62,43 +62,28 @@ func getNextID(id row.RequestID) row.RequestID {
 // throughout the write, whose first attempt used a cached route of the old one.
 var errTableReplaced = errors.New("an attempt was sent to a table that was dropped and created again")
 
-// minRetryWindow is how long a region remembers an id under memory pressure.
-const minRetryWindow = 10 * time.Second
-
-var errIDMayBeForgotten = errors.New("the request id has no issue time, and its region may have forgotten it")
-
 // writeState follows one write across its attempts.
 type writeState struct {
 	id row.RequestID
-	// fingerprint and idSuffix, unless zero, are those of each id that the client issues.
-	fingerprint uint32
-	idSuffix    uint64
-	// observeID, unless nil, gets each such id before it is sent. idErr is its last result.
+	// observeID, unless nil, gets each id that the client issues before it is sent. idErr is its last result.
 	observeID func(row.RequestID) error
 	idErr     error
-	// resendCheck is nil without row.SkipsAfterResend.
-	resendCheck *resendCheck
-	// reportedVersion is its version at the last call of observeID.
-	reportedVersion uint64
 	// isCallerID is set if the caller chose id, and may have used it before.
 	isCallerID bool
+	// isSharedID is set with isCallerID if id is unique, and other processes may send it too.
+	isSharedID bool
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
 	mayHaveApplied bool
 	// identity is that of the latest attempt that failed.
 	identity tableIdentity
-	// retryDeadline is zero unless the caller's id has no issue time.
-	retryDeadline time.Time
 }
 
 // checkTarget refuses another attempt on a new table of the same name, because
-// only the dropped table knew whether the write had applied, or after retryDeadline.
+// only the dropped table knew whether the write had applied.
 // A nil writeState is a read.
 func (w *writeState) checkTarget(target clientrpc.Target) error {
 	if w != nil && w.mayHaveApplied && getTableIdentity(target) != w.identity {
 		return errTableReplaced
-	}
-	if w != nil && w.mayHaveApplied && !w.retryDeadline.IsZero() && time.Now().After(w.retryDeadline) {
-		return errIDMayBeForgotten
 	}
 	return nil
 }
@@ -112,15 +97,7 @@ func (w *writeState) getID(ids *requestIDSource) row.RequestID {
 }
 
 func (w *writeState) setID(issued row.RequestID) {
-	w.id = issued.WithFingerprint(w.fingerprint).WithSuffix(w.idSuffix)
-	if check := w.resendCheck; check != nil {
-		check.callIssueTime = w.id.GetIssueTime() - time.Since(check.callTime).Microseconds()
-	}
-	w.reportID()
-}
-
-func (w *writeState) reportID() {
-	w.reportedVersion = w.resendCheck.getVersion()
+	w.id = issued
 	if w.observeID != nil {
 		w.idErr = w.observeID(w.id)
 	}
@@ -130,9 +107,6 @@ func (w *writeState) reportID() {
 func (w *writeState) checkID() error {
 	if w == nil {
 		return nil
-	}
-	if w.reportedVersion != w.resendCheck.getVersion() {
-		w.reportID() // observeID must follow observeResend for a retained id too.
 	}
 	return w.idErr
 }
@@ -150,9 +124,8 @@ func (w *writeState) discardUnusedID() {
 func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requestIDSource) (mayRetry bool) {
 	w.identity = getTableIdentity(target)
 	if acceptedMicroseconds, found := clientrpc.ParseRequestIDError(err); found {
-		if w.isCallerID {
-			w.mayHaveApplied = true
-		} else {
+		w.mayHaveApplied = w.mayHaveApplied || w.isCallerID
+		if !w.isCallerID || w.isSharedID {
 			ids.setTime(acceptedMicroseconds)
 		}
 		if w.mayHaveApplied {
@@ -160,15 +133,6 @@ func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requ
 		}
 		w.id = row.RequestID{}
 		return true
-	}
-	if version, found := clientrpc.ParseResendVersionError(err); found && w.resendCheck != nil {
-		if w.resendCheck.isAfterCall(version) { // A ping would show nothing, because a proxy can answer it.
-			w.mayHaveApplied = true
-			return false
-		}
-		w.resendCheck.version = version
-		w.resendCheck.observeResend()
-		w.discardUnusedID()
 	}
 	switch rpc.GetCode(err) {
 	case rpc.CodeOutcomeUnknown, rpc.CodeFenced, rpc.CodeInternal:

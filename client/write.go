@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -23,25 +22,21 @@ type Result struct {
 // Mutate applies mutation at most once. It returns nil when the change is
 // durable on three machines.
 func (t *Table) Mutate(ctx context.Context, mutation *Mutation) (Result, error) {
-	request := clientrpc.MutateRequest{Target: clientrpc.Target{Key: mutation.key}, Mutation: mutation.mutation}
+	request := clientrpc.MutateRequest{Target: clientrpc.Target{Key: mutation.key}, ID: mutation.id, Mutation: mutation.mutation}
 	if err := request.Validate(); err != nil {
 		return Result{}, t.wrapError("mutate row", mutation.key, err)
 	}
 	write := mutation.newWriteState()
 	reply, _, err := t.sendRouted(ctx, rpc.MethodMutate, request.Target, &write, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
-			request.Target, request.ID, request.Mutation.ResendVersion = target, write.getID(&t.client.requestIDs), write.resendCheck.getVersion()
+			request.Target, request.ID = target, write.getID(&t.client.requestIDs)
 			return request.Append(payload)
 		})
 	return t.decodeResult(mutation.key, reply, err)
 }
 
 func (m *Mutation) newWriteState() writeState {
-	state := writeState{id: m.id, fingerprint: m.fingerprint, idSuffix: m.idSuffix, observeID: m.observeID, resendCheck: m.resendCheck, isCallerID: !m.id.IsZero()}
-	if state.isCallerID && m.id.GetIssueTime() == 0 {
-		state.retryDeadline = time.Now().Add(minRetryWindow)
-	}
-	return state
+	return writeState{id: m.id, observeID: m.observeID, isCallerID: !m.id.IsZero(), isSharedID: m.hasSharedID}
 }
 
 // decodeResult converts the reply or the error of a mutation of key.
@@ -72,14 +67,13 @@ func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]Batch
 	for index, mutation := range mutations {
 		writes[index] = mutation.newWriteState()
 		entries[index] = batchEntry{key: mutation.key, write: &writes[index]}
-		request := clientrpc.MutateRequest{Target: clientrpc.Target{Key: mutation.key}, Mutation: mutation.mutation}
+		request := clientrpc.MutateRequest{Target: clientrpc.Target{Key: mutation.key}, ID: mutation.id, Mutation: mutation.mutation}
 		if err := request.Validate(); err != nil {
 			entries[index].finishEntry(nil, err)
 		}
 	}
 	t.sendBatch(ctx, rpc.MethodMutateBatch, entries, math.MaxInt, func(payload []byte, index int, target clientrpc.Target) []byte {
 		request := clientrpc.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation, WriterToken: t.writerToken}
-		request.Mutation.ResendVersion = writes[index].resendCheck.getVersion()
 		return request.Append(payload)
 	})
 	results := make([]BatchResult, len(mutations))

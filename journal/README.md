@@ -111,6 +111,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [The Bigtable adapter](bigtable-adapter.md)
 - [Aggregate families](aggregate-families.md)
 - [The gateway and resends](gateway.md)
+- [Cookies identify Bigtable calls](bigtable-cookies.md)
 - [The main workload through gateways](gateway-speed.md)
 - [Filters on a row above the reply limit](wide-row-filters.md)
 - [Memory of Bigtable calls](bigtable-memory.md)

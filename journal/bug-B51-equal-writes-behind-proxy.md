@@ -1,6 +1,6 @@
 # B51: equal writes of one millisecond are taken for resends
 
-Status: open. Fixed unless a confirmed reply can still be lost: behind an HTTP/2 proxy, or in a Python batch.
+Status: fixed.
 
 **Found by** an independent model tester, review of the gateway's fixes. The fix of [L39](bug-L39-resend-to-other-gateway.md) caused it, so no release has it.
 
@@ -8,7 +8,11 @@ Status: open. Fixed unless a confirmed reply can still be lost: behind an HTTP/2
 
 **Cause.** Equal calls of one machine and millisecond have one call fingerprint. The second is skipped, and fails unless the row shows its effect.
 
-**Fix.**
+**Fix.** Call fingerprints are deleted. Each Go or Java call has its own [cookie](bigtable-cookies.md), so equal calls all apply; `TestAttemptsWithOneCookieApplyOnce` checks that. The manual states the limit that remains for a Python batch that repeats one from about its deadline, and `TestResendOfUnreadReplyUndoesNoLaterWrite` asserts it.
+
+The rest of this entry describes release 0.5.0.
+
+**Partial fix.**
 
 - Without an HTTP/2 proxy, the fingerprint includes the `:authority`. A client resends only to the target that it dialed.
 - A skipped `SetCell` succeeds if its column has as many newer versions as its family keeps. Applying it would change nothing.

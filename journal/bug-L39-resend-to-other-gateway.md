@@ -1,12 +1,18 @@
 # L39: an unmarked resend to another gateway applies twice
 
-Status: open. Fixed for a reply that the gateway can see being lost. A reply that is lost after its confirmation, as in an HTTP/2 proxy, has no fix.
+Status: fixed.
 
 **Found by** an independent model tester, gateway, from the documented exceptions.
 
 **Symptom.** The reply to a write of the Go or Python client is lost, and its resend reaches another gateway. It applies again, and a deleted row reappears. A proxy that terminates HTTP/2 has the same effect, because it answers the gateway's pings.
 
 **Cause.** The resend has no id or mark, and only the first gateway has a record.
+
+**Fix.** [Cookies](bigtable-cookies.md) give every attempt of a Go or Java call the same request ids. A gateway refuses the writes of other clients unless they reach only it, and its state directory outlives them. That includes a container that is created again, whose default directory was lost.
+
+**Tests.** `TestAttemptsWithOneCookieApplyOnce` and the rest of `cookie_test.go`, `TestWriteWithoutACookieIsRefusedIfItsResendCanMissTheRecords`, `TestCallThatIsSentOnceAppliesOnlyAfterItsHeadersHaveArrived` and `TestDefaultStateDirectoryOutlivesOnlySomeCallers`.
+
+The rest of this entry describes release 0.5.0. Its fingerprints and claims are deleted, with their tests. Its proof assumes that a resend has the bytes of a new write, which holds only for clients without cookies.
 
 **First fix: fingerprints.** If a cell of an unmarked call has a timestamp within 10 minutes of the gateway's clock, each request id of the call ends in a 56-bit *call fingerprint*: a hash of the whole call, the caller's machine and [its target](bug-B51-equal-writes-behind-proxy.md), plus the entry's index. A region skips a write if it remembers another id with that fingerprint. The gateway then answers with success if the row shows the effect, and else with `Unknown`.
 

@@ -1,6 +1,6 @@
 # W105: the repetition of an applied write with a server timestamp gets `Unavailable`
 
-Status: open. Fixed once the gateway has read the request, for the writes that Google's clients may not resend.
+Status: fixed.
 
 **Found by** an independent model tester, review of the fix of [W102](bug-W102-repetition-gets-unavailable.md) with Google's Go client.
 
@@ -8,7 +8,13 @@ Status: open. Fixed once the gateway has read the request, for the writes that G
 
 **Cause.** W102's fix left out `MutateRow` and `MutateRows`, so that clients go on retrying them.
 
-**Fix.** Behind an HTTP/2 proxy, a call with a server timestamp or an aggregate input gets `Unknown` in place of `Unavailable`, unless that write has a token or the call is a marked resend. A batch fails as a whole, because no claim identifies the resend of a part.
+**Fix.** Any failure of an attempt with a [cookie](bigtable-cookies.md) is `Unknown`, with `RetryInfo` if it is temporary, so the client goes on retrying. A call that is sent only once applies after the proxy has its reply's headers, so gRPC cannot repeat it.
+
+**Tests.** `TestOverloadedGatewayAnswersACookieWithUnknown` and `TestCallThatIsSentOnceAppliesOnlyAfterItsHeadersHaveArrived`.
+
+The rest of this entry describes release 0.5.0.
+
+**Partial fix.** Behind an HTTP/2 proxy, a call with a server timestamp or an aggregate input gets `Unknown` in place of `Unavailable`, unless that write has a token or the call is a marked resend. A batch fails as a whole, because no claim identifies the resend of a part.
 
 **Tests.** `TestRepetitionOfAnUnrepeatableWriteThatReachesNoServerGetsUnknown`. `TestRepetitionAtAnOverloadedGatewayGetsUnknown` is expected to fail.
 

@@ -1,12 +1,18 @@
 # W85: a resend gets `PermissionDenied` although its first attempt applied
 
-Status: open. Fixed for a caller that keeps the read right, if the reply was not confirmed.
+Status: fixed.
 
 **Found by** a model developer, while fixing [W84](bug-W84-applied-resend-is-refused.md), in a simulated cluster.
 
 **Symptom.** An unmarked write applies and loses its reply. Its caller then loses the write right, and the resend gets `PermissionDenied` at another gateway. By the code, a dropped table gives `NotFound` likewise. The first gateway answers so too if it fails before it looks for a record: at a revoked certificate, or at the lookup of the granularity for a timestamp in microseconds.
 
 **Cause.** Only the claim in the region identifies the resend, and the caller may no longer open a claim.
+
+**Fix.** The gateway checks the right and the table before it issues a [cookie](bigtable-cookies.md). Their loss after that gives `Unknown`. A caller without cookies reaches only one gateway, which now compares its records also for a refusal that precedes the write. A record's digest includes the caller's name.
+
+**Tests.** `TestMissingRightOrTableIsUnknownOnlyWithACookie`, `TestRefusedResendOfAnAppliedWriteGetsUnknown` and `TestResendAfterARevokedRightGetsUnknown`.
+
+The rest of this entry describes the claims of release 0.5.0, which are deleted with their tests.
 
 **Fix for readers.** An owner that refuses a claim for the write right looks for an equal open claim of another gateway, if the caller may read the table. It logs nothing, and reports a match in the error's detail, which earlier releases ignore. The gateway then answers `Unknown`.
 

@@ -76,20 +76,8 @@ var (
 	WithUnboundedUploadWait = functions.WithUnboundedUploadWait
 	// GetBufferedBytes returns the size of the fetched pages of the ranges after a row's.
 	GetBufferedBytes = functions.GetBufferedBytes
-	// SetFingerprint makes a nonzero hash part of the request id, for FingerprintIsNew.
-	// It has no effect together with WithRequestID.
-	SetFingerprint = functions.SetFingerprint
-	// SkipResend sets row.SkipsResend and the CallNonce. A nonzero idSuffix ends each request id that the client issues.
-	SkipResend = functions.SkipResend
 	// ReplaceFinerVersions sets row.ReplacesFinerVersions.
 	ReplaceFinerVersions = functions.ReplaceFinerVersions
-	// ObserveRequestID calls observeID with each id that the client issues for mutation, before it
-	// sends that id. An id is replaced only if no attempt with it can have applied. An error
-	// of observeID ends the write, or its batch, without sending that id.
-	ObserveRequestID = functions.ObserveRequestID
-	// FingerprintIsNew holds unless the region has seen another mutation with this one's
-	// fingerprint within its retry window. It permits no Else.
-	FingerprintIsNew = functions.NewFingerprintCondition()
 	// RoundToMilliseconds makes the increments and appends added so far round their timestamps
 	// down to a millisecond, unless the column has a later version. They then hide no later
 	// write of a caller whose clock has that resolution.

@@ -1,6 +1,14 @@
 package extension
 
-// SetSkipAfterResend sets row.SkipsAfterResend on the equal writes of one call. After each refusal for that flag, the
-// client calls observeResend, then the function of ObserveRequestID, and sends them again with the version of the refusal.
-// If the resend was issued after callTime, the refused write has an unknown outcome instead.
-var SetSkipAfterResend = functions.SetSkipAfterResend
+var (
+	// IssueRequestID returns a new id, whose time is the client's estimate of cluster time.
+	IssueRequestID = functions.IssueRequestID
+	// WithSharedID is Mutation.WithRequestID for an id of IssueRequestID, or a successor of one, that other processes may
+	// send too. One of them may apply a mutation that was refused here, so in a batch the later mutations of its
+	// row fail with client.ErrUnresolvedRow. Only MutateBatch finds the result of an id that was sent in a batch.
+	WithSharedID = functions.WithSharedID
+	// ObserveRequestID calls observeID with each id that the client issues for mutation, before it
+	// sends that id. An id is replaced only if no attempt with it can have applied. An error
+	// of observeID ends the write, or its batch, without sending that id.
+	ObserveRequestID = functions.ObserveRequestID
+)

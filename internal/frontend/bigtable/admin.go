@@ -1,7 +1,6 @@
 package bigtable
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -181,10 +180,7 @@ func (s *adminService) DropRowRange(ctx context.Context, request *adminpb.DropRo
 		return nil, err
 	}
 	if len(request.GetRowKeyPrefix()) > 0 || request.GetDeleteAllDataFromTable() {
-		claimKey := []byte(cmp.Or(string(request.GetRowKeyPrefix()), "\x00"))
-		return &emptypb.Empty{}, s.applyWithClaim(ctx, table, request, claimKey, func() error {
-			return table.DeleteRange(ctx, client.NewPrefixRange(request.GetRowKeyPrefix()))
-		})
+		return &emptypb.Empty{}, table.DeleteRange(ctx, client.NewPrefixRange(request.GetRowKeyPrefix()))
 	}
 	if _, isFlag := request.Target.(*adminpb.DropRowRangeRequest_DeleteAllDataFromTable); isFlag {
 		return &emptypb.Empty{}, nil // Bigtable defines false as no operation.

@@ -101,7 +101,7 @@ func TestAddToCellAppliesOnce(t *testing.T) {
 		owner := f.findOwner("k1")
 		f.blockReplies("k1")
 		var writer sync.WaitGroup
-		writer.Go(func() { assert.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", write)) })
+		writer.Go(func() { assert.NoError(t, f.mutateRow(ctx, "k1", write)) })
 		time.Sleep(100 * time.Millisecond)
 		applied, err := f.native.Get(ctx, []byte("k1"), nil)
 		require.NoError(t, err)
@@ -110,16 +110,26 @@ func TestAddToCellAppliesOnce(t *testing.T) {
 		writer.Wait()
 		require.Equal(t, []int64{1}, f.readIntegers(), "the gateway retried at the new owner")
 
-		requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(withAttempt(ctx, 1), "k1", write))
-		require.Equal(t, []int64{1}, f.readIntegers())
+		f.leaveSettledRecord(ctx, formatEntry("k1", write))
+		requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(ctx, "k1", write))
+		require.Equal(t, []int64{2}, f.readIntegers())
 		token := fmt.Sprintf(`idempotency { token: "12345678" start_time { seconds: %d } }`, time.Now().Unix())
 		for range 2 {
 			require.NoError(t, f.mutateRow(ctx, "k1", write+token))
 		}
-		require.Equal(t, []int64{2}, f.readIntegers())
+		require.Equal(t, []int64{3}, f.readIntegers())
 
-		require.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", deleteText+write))
+		f.leaveSettledRecord(ctx, formatEntry("k1", deleteText+write))
 		require.NoError(t, f.mutateRow(ctx, "k1", deleteText))
-		requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(withAttempt(ctx, 1), "k1", deleteText+write))
+		requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(ctx, "k1", deleteText+write))
+	})
+}
+
+func TestMergeToCellTakesABytesValue(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createAggregateFamilies()
+		require.NoError(t, f.mutateRow(t.Context(), "k1", formatAggregateWrite("merge_to_cell", "sum", 0, `bytes_value: "\0\0\0\0\0\0\0\5"`)))
+		requireStatus(t, codes.InvalidArgument, "8 bytes", f.mutateRow(t.Context(), "k1", formatAggregateWrite("merge_to_cell", "sum", 0, `bytes_value: "\5"`)))
+		require.Equal(t, []int64{5}, f.readIntegers())
 	})
 }

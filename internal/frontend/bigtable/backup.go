@@ -56,10 +56,6 @@ func (s *adminService) CreateBackup(ctx context.Context, request *adminpb.Create
 	}); err != nil {
 		return nil, fmt.Errorf("snapshot table %q: %w", name, err)
 	}
-	// A leader of release 0.4.0 ignores the expiry of that request.
-	if err := cluster.SetSnapshotExpiry(ctx, request.BackupId, request.Backup.ExpireTime.AsTime()); err != nil {
-		return nil, newAppliedError("backup %q was created, but may have no expire_time: %v", request.BackupId, err)
-	}
 	backup, err := s.GetBackup(ctx, &adminpb.GetBackupRequest{Name: request.Parent + backupNameSeparator + request.BackupId})
 	if err != nil {
 		return nil, newAppliedError("backup %q was created, but describing it failed: %v", request.BackupId, err)

@@ -155,15 +155,6 @@ func TestCallerThatLeavesReleasesItsUnreadRecords(t *testing.T) {
 	})
 }
 
-func TestResendOfNodeClientIsMatchedDespiteItsHeader(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		restarted := f.crashBeforeReply(func(ctx context.Context, crashed stubs) { _ = crashed.mutateRow(withAttempt(ctx, 0), "k1", putText) }, asNodeClient)
-		f.deleteWrittenRow("k1")
-		requireStatus(t, codes.Unknown, "first attempt", restarted.mutateRow(withAttempt(t.Context(), 0), "k1", putText))
-		require.Empty(t, f.readValues(t, ""))
-	})
-}
-
 func TestResendIsMatchedWithLaterRecordsOfAnOverlappingProcess(t *testing.T) {
 	for _, hasEnded := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {

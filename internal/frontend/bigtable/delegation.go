@@ -13,7 +13,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 )
 
 // delegatedClients holds the process's native client, and one for each certificate name that
@@ -22,8 +21,6 @@ import (
 type delegatedClients struct {
 	config client.Config
 	own    atomic.Pointer[client.Client]
-	// acceptsAdmins is set once the cluster is known to accept a delegation to an admin.
-	acceptsAdmins atomic.Bool
 
 	mutex sync.Mutex
 	// byIdentity has keys without a PublicKey.
@@ -67,17 +64,8 @@ func (d *delegatedClients) openClient(config client.Config) (*client.Client, err
 }
 
 // getAuditedClient returns the client for an administrative change by the caller of ctx.
-// Below cluster version 3, an admin acts under the process's name, which has the same rights.
 func (d *delegatedClients) getAuditedClient(ctx context.Context) (*client.Client, error) {
-	identity := getIdentity(ctx)
-	if identity.Role == transport.RoleAdmin && !d.acceptsAdmins.Load() {
-		status, err := d.own.Load().GetStatus(ctx)
-		if err != nil {
-			return nil, err
-		}
-		d.acceptsAdmins.Store(clusterversion.Version(status.ClusterVersion) >= clusterversion.V3)
-	}
-	if identity.Role == transport.RoleClient || identity.Role == transport.RoleAdmin && d.acceptsAdmins.Load() {
+	if identity := getIdentity(ctx); identity.Role == transport.RoleClient || identity.Role == transport.RoleAdmin {
 		return d.getClient(identity)
 	}
 	return d.own.Load(), nil

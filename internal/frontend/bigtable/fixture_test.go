@@ -30,6 +30,8 @@ const (
 	tableID      = "readings"
 	tableName    = instanceName + tableNameSeparator + tableID
 	adapterHost  = "adapter"
+	// tlsAuthority replaces the address that a Go caller with TLS has dialed.
+	tlsAuthority = "regiondb-node"
 )
 
 // stubs are the generated clients of one server, which retry nothing.
@@ -77,7 +79,7 @@ func (f *fixture) startAdapter(hostName string, tlsConfig *tls.Config) (*Server,
 }
 
 func (f *fixture) startAdapterWithState(hostName, stateDirectory string, tlsConfig *tls.Config) (*Server, string) {
-	return f.startAdapterWithConfig(hostName, Config{StateDirectory: stateDirectory, TLS: tlsConfig})
+	return f.startAdapterWithConfig(hostName, Config{StateDirectory: stateDirectory, TLS: tlsConfig, ExclusiveAddresses: []string{tlsAuthority}})
 }
 
 // startAdapterWithConfig sets the network, the seeds and the logger of config.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 func TestSuccessorOfAnUnknownEntryIsNotRetryable(t *testing.T) {
@@ -60,7 +61,7 @@ func (f *fixture) setWideRowCell(columnIndex int, letter string) error {
 func TestValuePredicateWorksOnAWideRow(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		pausedClock := &pausingClock{pauseDuration: time.Minute}
-		caller := f.dialGatewayWithClock("paused", t.TempDir(), pausedClock)
+		caller := f.dialGatewayWithClock("paused", pausedClock)
 		for index := range 60 {
 			require.NoError(t, f.setWideRowCell(index, "a"))
 		}
@@ -109,24 +110,16 @@ func TestAppliedSuccessorOfAnUnknownResentEntryIsNotRefused(t *testing.T) {
 	})
 }
 
-func TestAppliedEntryOfAMarkedResendIsNotRefusedWithoutARecord(t *testing.T) {
+func TestErrorsOfTheLargestBatchFitOneMessage(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		entries := formatEntry("k1", deleteText)
-		for index := range clientrpc.MaxBatchSize {
-			entries += formatEntry(fmt.Sprint("k1-", index), deleteText)
+		request := &bigtablepb.MutateRowsRequest{TableName: tableName}
+		for index := range row.MaxOperationCount {
+			request.Entries = append(request.Entries, &bigtablepb.MutateRowsRequest_Entry{RowKey: fmt.Appendf(nil, "%064d", index)})
 		}
-		entries += formatEntry("k1", putText)
-		require.NoError(t, getError(f.mutateRows(withAttempt(t.Context(), 0), entries)))
-		second := f.dialNewAdapter("second")
-		require.Len(t, second.readValues(t, ""), 1)
-		for name := range f.Servers {
-			f.Fabric.Block(name, "second")
-		}
-		ctx, cancel := context.WithTimeout(withAttempt(t.Context(), 1), time.Second)
-		defer cancel()
-		entryCodes, err := second.mutateRows(ctx, entries)
-		f.Fabric.Heal()
-		require.NoError(t, err)
-		require.EqualValues(t, codes.Unknown, entryCodes[len(entryCodes)-1])
+		responses, err := receiveAll(f.data.MutateRows(t.Context(), request))
+		require.NoError(t, err, "the stub accepts messages of up to 4 MiB")
+		require.Equal(t, 1, len(responses)) //nolint:testifylint // Len would print the responses.
+		require.Contains(t, responses[0].Entries[0].Status.Message, "has no mutations")
+		require.EqualValues(t, codes.InvalidArgument, responses[0].Entries[row.MaxOperationCount-1].Status.Code)
 	})
 }

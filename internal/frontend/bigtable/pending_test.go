@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -80,18 +81,6 @@ func TestResendWithNewTimestampIsMatchedForNodeClient(t *testing.T) {
 	})
 }
 
-func TestMarkedFirstAttemptIsNeverMatched(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		ctx := t.Context()
-		restarted := f.crashBeforeReply(func(ctx context.Context, crashed stubs) { _ = crashed.mutateRow(withAttempt(ctx, 0), "k1", putText) })
-		require.NoError(t, f.mutateRow(ctx, "k1", deleteText))
-		require.NoError(t, restarted.mutateRow(withAttempt(ctx, 0), "k1", putText))
-		require.NoError(t, f.mutateRow(ctx, "k1", deleteText))
-		requireStatus(t, codes.Unknown, "first attempt", restarted.mutateRow(withAttempt(ctx, 1), "k1", putText))
-		require.Empty(t, f.readValues(t, ""))
-	})
-}
-
 func TestResendAfterLostReplyUndoesNoLaterWrite(t *testing.T) {
 	for name, loseReply := range map[string]func(f *fixture){
 		"the reply is late":   func(f *fixture) { f.Fabric.Block(adapterHost, "client") },
@@ -142,5 +131,61 @@ func TestEqualWritesWithDeliveredRepliesAllApply(t *testing.T) {
 		entries, err := os.ReadDir(directory)
 		require.NoError(t, err)
 		require.Empty(t, entries, "a caller that closes its connection at once confirms its replies")
+	})
+}
+
+func TestPauseBeyondTheRetryWindowUndoesNoLaterWrite(t *testing.T) {
+	for _, isCallerWaiting := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			pausedClock := &pausingClock{pauseDuration: 2 * dedup.Window}
+			paused := f.dialGatewayWithClock("paused", pausedClock)
+			pausedClock.remainingCount.Store(1)
+			go func() { _ = paused.mutateRow(t.Context(), "k1", putText) }()
+			time.Sleep(100 * time.Millisecond)
+			if !isCallerWaiting { // It resends to a successor of the process.
+				f.Fabric.Isolate("paused-caller")
+			}
+			time.Sleep(pausedClock.pauseDuration + 20*time.Second)
+			require.Equal(t, isCallerWaiting, len(f.readValues(t, "")) == 1)
+		})
+	}
+}
+
+func TestEqualWriteBeyondTheVersionLimitSucceeds(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.native.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "a", MaxVersions: 2}}}))
+		f.leaveSettledRecord(t.Context(), formatEntry("k1", putText)+formatEntry("k2", putText))
+		for _, key := range []string{"k1", "k2"} {
+			f.deleteWrittenRow(key)
+			require.NoError(t, f.mutateRow(t.Context(), key, formatSetAt(time.UnixMilli(2), "2")))
+		}
+		require.NoError(t, f.mutateRow(t.Context(), "k2", formatSetAt(time.UnixMilli(3), "3")))
+		requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(t.Context(), "k1", putText))
+		require.NoError(t, f.mutateRow(t.Context(), "k2", putText))
+		require.Equal(t, []string{"2", "3", "2"}, f.readValues(t, ""))
+	})
+}
+
+func TestStaleVersionLimitAcknowledgesNoSkippedWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		setVersionLimit := func(limit int) {
+			require.NoError(t, f.native.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "a", MaxVersions: limit}}}))
+		}
+		const staleServer = "server-5"
+		require.NoError(t, f.OpenClient().DrainServer(t.Context(), staleServer))
+		setVersionLimit(1)
+		ctx, write := t.Context(), formatSetNow("1")
+		f.leaveSettledRecord(ctx, strings.Repeat(formatEntry("k1", write), 20))
+		time.Sleep(time.Second)
+		require.NoError(t, f.mutateRow(ctx, "k1", formatSetNow("2")))
+		f.Fabric.Isolate(staleServer)
+		setVersionLimit(2)
+		for name := range f.Coordinators {
+			f.KillCoordinator(name)
+		}
+		f.Fabric.Heal()
+		for range 20 { // A gateway asks a random server for the schema.
+			requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(ctx, "k1", write))
+		}
 	})
 }

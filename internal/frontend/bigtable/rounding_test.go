@@ -185,8 +185,8 @@ func TestHBasePutReplacesOnlyTheVersionOfItsMillisecond(t *testing.T) {
 		}
 		require.NoError(t, getError(f.native.Mutate(ctx, versions)))
 		require.NoError(t, f.native.Flush(ctx))
-		for attempt := range 2 {
-			require.NoError(t, hbase.mutateRow(withAttempt(ctx, attempt), "k1", formatSetAt(time.UnixMilli(1), "put")+formatSetAt(time.UnixMilli(4), "new")))
+		for range 2 {
+			require.NoError(t, hbase.mutateRow(ctx, "k1", formatSetAt(time.UnixMilli(1), "put")+formatSetAt(time.UnixMilli(4), "new")))
 		}
 		require.NoError(t, getError(hbase.data.CheckAndMutateRow(ctx, parseMessage[bigtablepb.CheckAndMutateRowRequest](
 			`table_name: %q row_key: "k1" true_%s`, tableName, formatSetAt(time.UnixMilli(3), "conditional")))))

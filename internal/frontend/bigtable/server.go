@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -49,10 +50,23 @@ const (
 	drainTimeout, replyTimeout = 5 * time.Second, time.Second
 )
 
+// StateLifetime says which callers cannot outlast Config.StateDirectory. The others need cookies to write.
+type StateLifetime int
+
+// The lifetimes.
+const (
+	StateOutlivesAllCallers StateLifetime = iota
+	StateOutlivesLoopbackCallers
+	StateOutlivesNoCaller
+)
+
 // Config configures a Server.
 type Config struct {
 	// StateDirectory holds the pending writes. The next process must get the same one.
 	StateDirectory string
+	StateLifetime  StateLifetime
+	// ExclusiveAddresses are the HOST:PORT addresses that reach no other gateway, besides those of the listener.
+	ExclusiveAddresses []string
 	// Client configures the native client, which needs a node's rights if TLS is set.
 	Client client.Config
 	// TLS secures the port. Nil selects plaintext.
@@ -64,22 +78,20 @@ type Config struct {
 
 // Server is a gateway.
 type Server struct {
-	pendingWrites   *pending.Tracker
-	recentCalls     recentCalls
-	stopFollowing   context.CancelFunc
-	delegates       delegatedClients
-	granularities   granularityCache
-	familyHistories familyHistories
-	logger          *slog.Logger
-	rpcServer       *grpc.Server
-	serving         sync.WaitGroup
-	health          *health.Server
-	budget          *admission.Budget
-	// claimCount numbers the claims of this process, and releases counts those that it may still release.
-	claimCount atomic.Uint32
-	releases   sync.WaitGroup
-	// abandoningCount is the number of row.ClaimAbandon steps in progress.
-	abandoningCount atomic.Int64
+	pendingWrites      *pending.Tracker
+	stateLifetime      StateLifetime
+	exclusiveAddresses []string
+	stopFollowing      context.CancelFunc
+	delegates          delegatedClients
+	granularities      granularityCache
+	familyHistories    familyHistories
+	logger             *slog.Logger
+	rpcServer          *grpc.Server
+	serving            sync.WaitGroup
+	health             *health.Server
+	budget             *admission.Budget
+	// writeTimes maps a writerKey to the time.Time of its last applied write with a cookie.
+	writeTimes sync.Map
 	// callCount is the number of calls in progress.
 	callCount     atomic.Int64
 	registry      *prometheus.Registry
@@ -105,6 +117,7 @@ type (
 // Start serves on listener until Close, which also closes listener.
 func Start(listener net.Listener, config Config) (*Server, error) {
 	s := &Server{logger: config.Logger, health: health.NewServer(), delegates: delegatedClients{config: config.Client}}
+	s.stateLifetime, s.exclusiveAddresses = config.StateLifetime, config.ExclusiveAddresses
 	certificate := s.delegates.loadCertificate()
 	err := s.delegates.replaceClients()
 	if err != nil {
@@ -150,7 +163,7 @@ func listTransportOptions() []grpc.ServerOption {
 			}
 			if mayLeaveReplyUnread(ctx) {
 				pingconn.GetConn(ctx).StartProbing(ctx)
-				pingconn.GetConn(ctx).RecordAuthority(getAuthority(ctx))
+				pingconn.GetConn(ctx).RecordAuthority(getHeader(ctx, authorityHeader))
 			}
 			return ctx, nil
 		}),
@@ -169,7 +182,6 @@ func (s *Server) Close() {
 	disconnect := time.AfterFunc(drainTimeout+replyTimeout, s.rpcServer.Stop)
 	defer disconnect.Stop()
 	s.rpcServer.GracefulStop()
-	s.releases.Wait()
 	s.closeClients()
 	s.serving.Wait()
 	if err := s.pendingWrites.Close(); err != nil {
@@ -187,12 +199,12 @@ func (s *Server) closeClients() {
 func (s *Server) registerService(description grpc.ServiceDesc, service any) {
 	streams := slices.Clone(description.Streams)
 	for _, method := range description.Methods {
-		streams = append(streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: convertUnaryHandler(method.Handler)})
+		streams = append(streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: s.convertUnaryHandler(method.Handler)})
 	}
 	for index, method := range streams {
 		streams[index].Handler = func(service any, stream grpc.ServerStream) error {
 			startTime := time.Now()
-			result := convertError(markUnavailableRepetition(stream.Context(), method.StreamName, s.admitCall(method.Handler, service, stream)))
+			result := convertCallError(stream.Context(), s.admitCall(method.Handler, service, stream))
 			s.callDurations.WithLabelValues(method.StreamName, result.Code().String()).Observe(time.Since(startTime).Seconds())
 			return result.Err()
 		}
@@ -201,11 +213,11 @@ func (s *Server) registerService(description grpc.ServiceDesc, service any) {
 	s.rpcServer.RegisterService(&description, service)
 }
 
-func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
+func (s *Server) convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
 	return func(service any, stream grpc.ServerStream) error {
 		ctx, cancel := reserveReplyTime(stream.Context())
 		defer cancel()
-		response, err := handler(service, ctx, stream.RecvMsg, preventAdminRepetition)
+		response, err := handler(service, ctx, stream.RecvMsg, s.interceptUnaryCall)
 		if err != nil {
 			return err
 		}
@@ -213,10 +225,19 @@ func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
 	}
 }
 
-type callTimeKey struct{}
-
-// getCallTime returns when the headers of the call with ctx arrived.
-func getCallTime(ctx context.Context) time.Time { return ctx.Value(callTimeKey{}).(time.Time) }
+// interceptUnaryCall follows the decoding of the request.
+func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+	if _, isData := info.Server.(*dataService); !isData {
+		err = checkKnownFields(request.(proto.Message))
+	}
+	if err == nil && isSentOnce(info.FullMethod) {
+		err = s.preventRepetition(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
 
 func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.ServerStream) error {
 	callCount := s.callCount.Add(1)
@@ -224,7 +245,7 @@ func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.
 	if callCount > maxCallCount {
 		return status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
 	}
-	ctx, cancel := watchRevocation(context.WithValue(stream.Context(), callTimeKey{}, time.Now()))
+	ctx, cancel := watchRevocation(stream.Context())
 	defer cancel()
 	admitted := &admittedStream{stream, ctx, s.budget.Requests.NewReservation()}
 	defer admitted.memory.Release()

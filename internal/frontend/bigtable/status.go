@@ -3,6 +3,7 @@ package bigtable
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -30,7 +31,7 @@ func reserveReplyTime(ctx context.Context) (context.Context, context.CancelFunc)
 
 // convertError returns the status of err, which is nil if err is nil.
 func convertError(err error) *status.Status {
-	if converted, isStatus := status.FromError(err); isStatus {
+	if converted, isStatus := status.FromError(err); isStatus && !errors.Is(err, client.ErrOutcomeUnknown) {
 		return converted
 	}
 	return status.New(classifyError(err), strings.ToValidUTF8(err.Error(), "?"))
@@ -60,12 +61,24 @@ func classifyError(err error) codes.Code {
 		return codes.ResourceExhausted
 	case rpc.GetCode(err) == rpc.CodePermissionDenied:
 		return codes.PermissionDenied
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded), errors.Is(err, admission.ErrExhausted),
-		errors.Is(err, client.ErrClosed), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case isUnavailable(err):
 		return codes.Unavailable
 	default:
 		return codes.Internal
 	}
+}
+
+func isUnavailable(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, admission.ErrExhausted) ||
+		errors.Is(err, client.ErrClosed) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// markOutcomeUnknown converts the error of a possible resend, which says nothing about the call's other attempts. err may be nil.
+func markOutcomeUnknown(err error) error {
+	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w, because this may not be the call's first attempt: %w", client.ErrOutcomeUnknown, err)
 }
 
 // newAppliedError reports an error that followed a change. Any other code would say that nothing was applied.

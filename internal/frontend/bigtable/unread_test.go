@@ -3,10 +3,12 @@ package bigtable
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -94,5 +96,32 @@ func TestRepeatedWriteWithShortTimeoutAppliesAfterAnIdlePeriod(t *testing.T) {
 			f.deleteWrittenRow("k1")
 			time.Sleep(timeout * 3 / 2)
 		}
+	})
+}
+
+func TestCloseByATCPProxyKeepsUnreadRecords(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const timeout = 2 * time.Second
+		_, address := f.startAdapterWithConfig("gateway", Config{StateDirectory: t.TempDir(), ExclusiveAddresses: []string{"proxy:3"}})
+		caller, connection := f.dialFrom("proxy", address, asPythonClient, grpc.WithAuthority("proxy:3"))
+		require.Equal(t, codes.OK, sendTimedBatch(t, caller, timeout, formatEntry("k1", putText)))
+		f.deleteWrittenRow("k1")
+		connection.Close()
+		time.Sleep(timeout)
+		require.Equal(t, codes.Unknown, sendTimedBatch(t, caller, timeout, formatEntry("k1", putText)))
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestBatchThatEndsWithTheLastMessageOfAnEarlierBatchIsNoResend(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const timeout = 2 * time.Second
+		_, address := f.startAdapter("gateway", nil)
+		caller, lastEntry := f.dialAdapter(address, asPythonClient), formatEntry("k1", putText)
+		require.Equal(t, codes.OK, sendTimedBatch(t, caller, timeout, strings.Repeat(formatEntry("k4", deleteText), largeBatchEntryCount)+lastEntry))
+		f.deleteWrittenRow("k1")
+		time.Sleep(timeout)
+		require.Equal(t, codes.OK, sendTimedBatch(t, caller, timeout, formatEntry("k2", putText)+lastEntry))
+		f.deleteWrittenRow("k1")
 	})
 }

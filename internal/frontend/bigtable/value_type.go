@@ -90,7 +90,9 @@ func decodeInteger(input *bigtablepb.Value) (int64, error) {
 		return input.GetIntValue(), nil
 	case len(input.GetRawValue()) == int64Bytes:
 		return int64(binary.BigEndian.Uint64(input.GetRawValue())), nil
+	case len(input.GetBytesValue()) == int64Bytes:
+		return int64(binary.BigEndian.Uint64(input.GetBytesValue())), nil
 	default:
-		return 0, newInvalidError("input is {%.200v}, expected an int_value or a raw_value of %d bytes", input.String(), int64Bytes)
+		return 0, newInvalidError("input is {%.200v}, expected an int_value, or a raw_value or bytes_value of %d bytes", input.String(), int64Bytes)
 	}
 }

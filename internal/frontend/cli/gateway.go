@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -32,6 +33,7 @@ type gatewayFlags struct {
 	connectionFlags
 	listen, httpListen  string
 	stateDirectory      string
+	exclusiveAddresses  []string
 	memoryMiB           int64
 	plaintext, insecure bool
 }
@@ -52,8 +54,10 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7200", "address of the Bigtable API")
 	flags.StringVar(&f.httpListen, "http-listen", "", "address of /metrics and /healthz (default: none)")
-	flags.StringVar(&f.stateDirectory, "state-dir", "", "`DIRECTORY` that outlives the process, for the writes that callers may resend "+
+	flags.StringVar(&f.stateDirectory, "state-dir", "", "`DIRECTORY` that outlives the process, for the writes of clients without cookies, such as Python and Node "+
 		"(default: $STATE_DIRECTORY, /dev/shm in Kubernetes, or ~/.local/state/regiondb)")
+	flags.StringSliceVar(&f.exclusiveAddresses, "exclusive-address", nil, "`HOST:PORT` that reaches only this gateway, such as a container's mapped port, "+
+		"so that Python and Node clients may write through it; repeatable")
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.plaintext, "plaintext", false, "accept callers without TLS, and give them the rights of --certs")
 	flags.BoolVar(&f.insecure, "insecure", false, "allow plaintext beyond loopback: anyone who reaches the port has the gateway's rights")
@@ -65,6 +69,11 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	config, err := f.getConfig()
 	if err != nil {
 		return err
+	}
+	for _, address := range f.exclusiveAddresses {
+		if address == "" || strings.Contains(address, "/") {
+			return fmt.Errorf("--exclusive-address is %q, expected HOST:PORT", address)
+		}
 	}
 	dialCredentials := f.credentials
 	credentials, err := f.selectListenCredentials(dialCredentials)
@@ -86,16 +95,22 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
+	port, stateLifetime := listener.Addr().(*net.TCPAddr).Port, bigtable.StateOutlivesAllCallers
+	if hostName, err := os.Hostname(); err == nil {
+		f.exclusiveAddresses = append(f.exclusiveAddresses, fmt.Sprint(hostName, ":", port))
+	}
 	if f.stateDirectory == "" {
-		f.stateDirectory, err = chooseStateDirectory(listStateRoots(), listener.Addr().(*net.TCPAddr).Port)
+		f.stateDirectory, err = chooseStateDirectory(listStateRoots(), port)
 		if err != nil {
 			return err
 		}
+		stateLifetime = getHostEnvironment().getStateLifetime(f.stateDirectory)
 	}
 	logger := slog.New(slog.NewJSONHandler(&logOutput{output: os.Stderr}, nil))
 	followCertificate(dialCredentials, logger)
 	gateway, err := bigtable.Start(listener, bigtable.Config{
-		StateDirectory: f.stateDirectory, Client: config, TLS: credentials.NewListenConfig(), Budget: budget.newGatewayBudget(), Logger: logger,
+		StateDirectory: f.stateDirectory, StateLifetime: stateLifetime, ExclusiveAddresses: f.exclusiveAddresses,
+		Client: config, TLS: credentials.NewListenConfig(), Budget: budget.newGatewayBudget(), Logger: logger,
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable"
 )
 
 // listStateRoots returns the directories that may hold a gateway's state, best first.
@@ -42,6 +44,39 @@ func chooseStateDirectory(roots []string, port int) (string, error) {
 		causes = append(causes, err)
 	}
 	return "", fmt.Errorf("no default state directory is usable; pass --state-dir: %w", errors.Join(causes...))
+}
+
+// hostEnvironment holds what decides how long a default state directory lasts.
+type hostEnvironment struct {
+	// configuredRoot is the first directory of $STATE_DIRECTORY, or empty.
+	configuredRoot            string
+	isContainer, isKubernetes bool
+	// isMainProcess is set if a container ends with this process.
+	isMainProcess bool
+}
+
+func getHostEnvironment() (host hostEnvironment) {
+	hasFile := func(path string) bool { return unix.Access(path, unix.F_OK) == nil }
+	host.configuredRoot, _, _ = strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	host.isKubernetes = os.Getenv("KUBERNETES_SERVICE_HOST") != ""
+	host.isMainProcess = os.Getpid() == 1 || os.Getppid() == 1 && (hasFile("/sbin/docker-init") || hasFile("/run/podman-init"))
+	host.isContainer = host.isMainProcess || hasFile("/.dockerenv") || hasFile("/run/.containerenv")
+	return host
+}
+
+// getStateLifetime judges a directory of chooseStateDirectory. A caller on loopback ends with the machine, the pod or a container
+// that it shares with the gateway. The caller of a container's main process runs outside it.
+func (h hostEnvironment) getStateLifetime(directory string) bigtable.StateLifetime {
+	switch {
+	case h.configuredRoot != "" && filepath.Dir(directory) == filepath.Clean(h.configuredRoot):
+		return bigtable.StateOutlivesAllCallers
+	case h.isMainProcess && !h.isKubernetes:
+		return bigtable.StateOutlivesNoCaller
+	case h.isContainer || h.isKubernetes || strings.HasPrefix(directory, "/dev/shm/"):
+		return bigtable.StateOutlivesLoopbackCallers
+	default:
+		return bigtable.StateOutlivesAllCallers
+	}
 }
 
 // createOwnDirectory refuses a directory or link that another user has created at path.

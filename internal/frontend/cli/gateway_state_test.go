@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable"
 )
 
 func TestStateDirectoryIsInFirstUsableRoot(t *testing.T) {
@@ -19,4 +21,23 @@ func TestStateDirectoryIsInFirstUsableRoot(t *testing.T) {
 	_, err = chooseStateDirectory([]string{file}, 7200)
 	require.ErrorContains(t, err, "--state-dir")
 	require.ErrorContains(t, err, file)
+}
+
+func TestDefaultStateDirectoryOutlivesOnlySomeCallers(t *testing.T) {
+	const inHome, inMemory = "/root/.local/state/regiondb/gateway-7200", "/dev/shm/regiondb-0/gateway-7200"
+	for _, testCase := range []struct {
+		host      hostEnvironment
+		directory string
+		expected  bigtable.StateLifetime
+	}{
+		{hostEnvironment{}, inHome, bigtable.StateOutlivesAllCallers},
+		{hostEnvironment{}, inMemory, bigtable.StateOutlivesLoopbackCallers},
+		{hostEnvironment{isContainer: true}, inHome, bigtable.StateOutlivesLoopbackCallers},
+		{hostEnvironment{isKubernetes: true, isMainProcess: true}, inMemory, bigtable.StateOutlivesLoopbackCallers},
+		{hostEnvironment{isContainer: true, isMainProcess: true}, inHome, bigtable.StateOutlivesNoCaller},
+		{hostEnvironment{isContainer: true, isMainProcess: true, configuredRoot: "/state/"}, "/state/gateway-7200", bigtable.StateOutlivesAllCallers},
+		{hostEnvironment{isContainer: true, isMainProcess: true, configuredRoot: "/read-only"}, inHome, bigtable.StateOutlivesNoCaller},
+	} {
+		require.Equal(t, testCase.expected, testCase.host.getStateLifetime(testCase.directory), "%+v", testCase)
+	}
 }

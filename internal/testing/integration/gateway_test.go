@@ -3,11 +3,9 @@ package integration
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"flag"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,10 +14,14 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/api/option"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
@@ -55,19 +57,35 @@ func (f *fixture) runReversalTrial(ctx context.Context, table *bigtable.Table, k
 }
 
 // openGoogleTable uses emulator mode, in which the client looks for no credentials and contacts no metadata server.
-func (f *fixture) openGoogleTable(t *testing.T) *bigtable.Table {
+func (f *fixture) openGoogleTable(t *testing.T, options ...option.ClientOption) *bigtable.Table {
 	t.Setenv("BIGTABLE_EMULATOR_HOST", f.GetGatewayAddress())
 	t.Setenv("CBT_ENABLE_DIRECTPATH", "false")
-	googleClient, err := bigtable.NewClientWithConfig(t.Context(), "project", "instance", bigtable.ClientConfig{MetricsProvider: bigtable.NoopMetricsProvider{}})
+	googleClient, err := bigtable.NewClientWithConfig(t.Context(), "project", "instance", bigtable.ClientConfig{MetricsProvider: bigtable.NoopMetricsProvider{}}, options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { googleClient.Close() })
 	return googleClient.Open(tableName)
 }
 
 func TestResendAfterGatewayFailureRestoresNoRow(t *testing.T) {
+	t.Run("with cookies", func(t *testing.T) { checkResendsAfterGatewayFailures(t, true) })
+	t.Run("without cookies", func(t *testing.T) { checkResendsAfterGatewayFailures(t, false) })
+}
+
+func checkResendsAfterGatewayFailures(t *testing.T, supportsCookies bool) {
 	const attemptTimeout = 1500 * time.Millisecond
 	f := newFixture(t, localcluster.Options{ServerCount: 3, CoordinatorCount: 1, Gateway: true})
-	table, ctx := f.openGoogleTable(t), t.Context()
+	// Go's client resends after a broken connection. With this interceptor it also does so after a timeout, as the others do.
+	sendAttempt := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		if !supportsCookies {
+			ctx = metadata.NewOutgoingContext(ctx, nil)
+		}
+		return invoke(ctx, method, request, reply, connection, options...)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+f.GetGatewayAddress(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(sendAttempt))
+	require.NoError(t, err)
+	table, ctx := f.openGoogleTable(t, option.WithGRPCConn(connection)), t.Context()
 	var writers errgroup.Group
 	var isStopped atomic.Bool
 	var writeCount, unknownCount atomic.Int64
@@ -76,14 +94,7 @@ func TestResendAfterGatewayFailureRestoresNoRow(t *testing.T) {
 			for !isStopped.Load() {
 				key, mutation := string(formatKey(writer%writerCount, int(writeCount.Add(1)))), bigtable.NewMutation()
 				mutation.Set(family, "q", bigtable.Now(), []byte("1"))
-				// Go's client resends after a broken connection. The others also do so after a timeout.
-				err := context.DeadlineExceeded
-				for errors.Is(err, context.DeadlineExceeded) || slices.Contains([]codes.Code{codes.DeadlineExceeded, codes.Unavailable}, status.Code(err)) {
-					attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-					err = table.Apply(attemptCtx, key, mutation)
-					cancel()
-				}
-				if status.Code(err) == codes.Unknown {
+				if err := table.Apply(ctx, key, mutation); status.Code(err) == codes.Unknown {
 					unknownCount.Add(1)
 				} else if err != nil {
 					return err
@@ -194,6 +205,7 @@ func TestGatewayWithTLSKeepsCallersRights(t *testing.T) {
 		expectedCode codes.Code
 	}{{client.RightNone, codes.PermissionDenied}, {client.RightWrite, codes.OK}, {client.RightRead, codes.PermissionDenied}} {
 		require.NoError(t, f.table.Grant(ctx, "meter", step.right))
+		request.Idempotency = &bigtablepb.Idempotency{Token: []byte("token of " + step.right), StartTime: timestamppb.Now()}
 		_, err = bigtablepb.NewBigtableClient(connection).MutateRow(ctx, request)
 		require.Equal(t, step.expectedCode, status.Code(err), "right %s: %v", step.right, err)
 	}

@@ -4,23 +4,53 @@ func init() { mutants = append(mutants, proxyMutants...) }
 
 var proxyMutants = []mutant{
 	{
-		"a proxied call that equals a running one has a call fingerprint",
-		"frontend/bigtable/call_fingerprint.go", "addCall(hash, !isProxied)", "addCall(hash, true)",
-		"frontend/bigtable", "ProxiedResendAppliesOnceWhileItsFirstAttemptRuns",
+		"cookie: each attempt takes its request ids from the cookie",
+		"frontend/bigtable/cookie_write.go", `extension.WithSharedID(write.Mutation, write.cookieID)`, `_ = write`,
+		"frontend/bigtable", "AttemptsWithOneCookieApplyOnce",
 	},
 	{
-		"a write whose resend follows its proxied call is not sent again",
-		"../client/resend.go", "return version != 0 &&", "return false &&",
-		"frontend/bigtable", "RunningBatchRepeatsNoEntryOfItsMarkedResend",
+		"cookie: a part of a class of entries gets no ids",
+		"frontend/bigtable/cookie.go", `count != 0 && count != c.entryCounts[class]`, `false`,
+		"frontend/bigtable", "PartlyUnavailableBatch",
 	},
 	{
-		"a proxied first attempt may be as old as its current timestamp",
-		"frontend/bigtable/resend.go", "callTime = current.getEarliestCallTime(sources[index], arrivalTime)", "",
-		"frontend/bigtable", "ProxiedFirstAttemptThatFollowsItsMarkedResend",
+		"cookie: a first attempt applies only after its caller has the cookie",
+		"frontend/bigtable/cookie.go", `confirmHeaders(ctx))`, `nil)`,
+		"frontend/bigtable", "OnceItsCallerHasTheCookie",
 	},
 	{
-		"the settings of a Java client's connection reveal a proxy",
-		"frontend/bigtable/call_fingerprint.go", "!connection.IsJavaLibraryPeer()", "false",
-		"frontend/bigtable", "LateFirstAttemptWithoutForwardingHeader",
+		"cookie: a proxy cannot confirm the cookie for its caller",
+		"frontend/bigtable/mutate.go", `case !isProxied(ctx):`, `case ctx != nil:`,
+		"frontend/bigtable", "OnceItsCallerHasTheCookie",
+	},
+	{
+		"cookie: a refused write cannot apply later",
+		"frontend/bigtable/cookie_write.go", `t.cancelRequestIDs(ctx, refused)`, ``,
+		"frontend/bigtable", "HoldsForAllAttempts",
+	},
+	{
+		"cookie: the successor of a refused write waits for its cancellation",
+		"../client/batch.go", `!entry.write.isSharedID) {`, `true) {`,
+		"frontend/bigtable", "WaitsForItsCancellation",
+	},
+	{
+		"cookie: the failure of a whole attempt is an unknown outcome",
+		"frontend/bigtable/cookie.go", `err == nil || !hasCookie(ctx)`, `true`,
+		"frontend/bigtable", "OverloadedGatewayAnswersACookie",
+	},
+	{
+		"a write without a cookie needs a caller that reaches no other gateway",
+		"frontend/bigtable/caller.go", `case !s.isDirect(ctx):`, `case false:`,
+		"frontend/bigtable", "WithoutACookieIsRefused",
+	},
+	{
+		"the settings of a connection reveal a proxy",
+		"frontend/bigtable/caller.go", `!connection.IsGoOrCLibraryPeer()`, `false`,
+		"frontend/bigtable", "WithoutACookieIsRefused",
+	},
+	{
+		"a refusal that precedes the write is compared with the records",
+		"frontend/bigtable/mutate.go", `err = s.markRecordedRefusal(ctx, request, sources, err)`, ``,
+		"frontend/bigtable", "RefusedResendOfAnAppliedWrite",
 	},
 }

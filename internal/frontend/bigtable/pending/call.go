@@ -44,18 +44,10 @@ func (w *Write) isUnknown() bool { return errors.Is(w.Err, client.ErrOutcomeUnkn
 
 func (w *Write) mayHaveApplied() bool { return w.Err == nil || w.isUnknown() }
 
-// Options describe the caller of a Call.
-type Options struct {
-	// MayBeResend is false if the caller says that this is a first attempt.
-	MayBeResend bool
-	// MayIgnoreLateReply is set if the caller resends after its deadline, even if it has then acknowledged the reply.
-	MayIgnoreLateReply bool
-}
-
 // Call is a gRPC call from before its first write until its reply is confirmed or lost.
 type Call struct {
 	tracker    *Tracker
-	writes     []Write
+	writes     []*Write
 	digests    []Digest
 	stream     context.Context
 	streamID   uint32
@@ -71,8 +63,6 @@ type Call struct {
 	isLost, isResolved bool
 	// matchedUnread has the unread records that the call repeats.
 	matchedUnread []unreadKey
-	// onResolved may be nil.
-	onResolved func(isConfirmed bool)
 
 	// Finish sets the remaining fields.
 	records      []*mappedRecord
@@ -82,8 +72,9 @@ type Call struct {
 
 // BeginCall gives each mutation a request id that a resend will get too. For a possible resend,
 // that is the id of an unconfirmed record with its digest, if there is one.
-// ctx must be that of a call on a pingconn.Conn.
-func (t *Tracker) BeginCall(ctx context.Context, writes []Write, options Options) (*Call, error) {
+// ctx must be that of a call on a pingconn.Conn. With mayIgnoreLateReply, the caller resends after its
+// deadline, even if it has then acknowledged the reply.
+func (t *Tracker) BeginCall(ctx context.Context, writes []*Write, mayIgnoreLateReply bool) (*Call, error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(interface{ Context() context.Context })
 	c := &Call{
 		tracker: t, writes: writes, stream: stream.Context(), streamID: pingconn.GetStreamID(ctx), connection: pingconn.GetConn(ctx),
@@ -91,17 +82,17 @@ func (t *Tracker) BeginCall(ctx context.Context, writes []Write, options Options
 	}
 	if deadline, hasDeadline := c.stream.Deadline(); hasDeadline {
 		c.expiryTime = deadline.Add(-min(time.Until(deadline)/10, maxDeadlineError))
-		if options.MayIgnoreLateReply {
+		if mayIgnoreLateReply {
 			c.confirmationDeadline = c.getEarliestResendTime(time.Now())
 		}
 	}
-	err := t.addCall(ctx, c, options)
+	err := t.addCall(ctx, c)
 	if err == nil && len(c.digests) > 0 {
 		err = t.file.syncRecords()
 	}
 	if err != nil {
-		for index := range writes {
-			writes[index].Err = err
+		for _, write := range writes {
+			write.Err = err
 		}
 		c.Finish()
 		return nil, err
@@ -109,22 +100,20 @@ func (t *Tracker) BeginCall(ctx context.Context, writes []Write, options Options
 	return c, nil
 }
 
-func (t *Tracker) addCall(ctx context.Context, c *Call, options Options) error {
+func (t *Tracker) addCall(ctx context.Context, c *Call) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	c.isLost = !c.connection.WatchReply(c.streamID, c.endReply)
 	earlier := t.indexCall(c)
 	if t.arrivals.recordCall(c) {
-		c.RequireProbe()
+		c.liveIssueTime = time.UnixMicro(0) // The first request id then waits for probeCaller.
 	}
 	for time.Since(t.tickTime) > pauseThreshold && ctx.Err() == nil {
 		t.awaitEvent(ctx, t.ticked)
 	}
-	if options.MayBeResend {
-		t.resolveAbandonedCalls(ctx, c.connection, earlier)
-		if err := t.importLiveRecords(ctx, c.digests); err != nil {
-			return err
-		}
+	t.resolveAbandonedCalls(ctx, c.connection, earlier)
+	if err := t.importLiveRecords(ctx, c.digests); err != nil {
+		return err
 	}
 	// A caller cancels an attempt before it sends the next, which may have begun already.
 	if err := ctx.Err(); err != nil {
@@ -134,12 +123,9 @@ func (t *Tracker) addCall(ctx context.Context, c *Call, options Options) error {
 		return fmt.Errorf("callers have not confirmed the replies to %d writes, limit %d: %w", recordCount, maxRecordCount, admission.ErrExhausted)
 	}
 	t.matchUnread(c)
-	if options.MayBeResend {
-		t.prioritizeUnsettledRecords(c.writes)
-	}
-	for index := range c.writes {
-		write := &c.writes[index]
-		if err := t.addWrite(write, options); err != nil {
+	t.prioritizeUnsettledRecords(c.writes)
+	for _, write := range c.writes {
+		if err := t.addWrite(write); err != nil {
 			return err
 		}
 		if write.record != nil {
@@ -231,10 +217,10 @@ func (c *Call) isAbandoned() bool {
 
 // prioritizeUnsettledRecords makes addWrite use the ids that may still apply, even for withheld writes.
 // Equal writes of one batch get their ids in ascending order, and the last ones are those that are not settled.
-func (t *Tracker) prioritizeUnsettledRecords(writes []Write) {
+func (t *Tracker) prioritizeUnsettledRecords(writes []*Write) {
 	equalWrites := map[Digest][]*Write{}
-	for index := range writes {
-		if write := &writes[index]; len(t.unconfirmed[write.Digest]) > 0 {
+	for _, write := range writes {
+		if len(t.unconfirmed[write.Digest]) > 0 {
 			equalWrites[write.Digest] = append(equalWrites[write.Digest], write)
 		}
 	}
@@ -262,15 +248,15 @@ func (t *Tracker) prioritizeUnsettledRecords(writes []Write) {
 	}
 }
 
-func (t *Tracker) addWrite(write *Write, options Options) (err error) {
+func (t *Tracker) addWrite(write *Write) (err error) {
 	if write.Digest == 0 || write.IsWithheld {
 		return nil
 	}
-	if matches := t.unconfirmed[write.Digest]; len(matches) > 0 && options.MayBeResend {
+	if matches := t.unconfirmed[write.Digest]; len(matches) > 0 {
 		// Equal writes take the records in turn.
 		t.unconfirmed[write.Digest] = append(matches[1:], matches[0])
 		write.IsMatched, write.IsWithheld, write.matchedID = true, !matches[0].hasIssuedID(), matches[0].getID()
-		write.Mutation.WithRequestID(client.RequestID(write.matchedID))
+		extension.WithSharedID(write.Mutation, write.matchedID)
 		return nil
 	}
 	var content record
@@ -280,13 +266,10 @@ func (t *Tracker) addWrite(write *Write, options Options) (err error) {
 	return err
 }
 
-// RequireProbe makes the next request id of the call wait for ProbeCaller.
-func (c *Call) RequireProbe() { c.liveIssueTime = time.UnixMicro(0) }
-
 // SettleRecords follows the writes. It sets the Err of each matched write that has none to unknownErr
 // if an equal write may still apply, because that may be its first attempt.
 func (c *Call) SettleRecords(unknownErr error) {
-	if !slices.ContainsFunc(c.writes, func(write Write) bool { return write.IsMatched }) {
+	if !slices.ContainsFunc(c.writes, func(write *Write) bool { return write.IsMatched }) {
 		return
 	}
 	settledIDs, mayStillApply := map[row.RequestID]bool{}, map[Digest]bool{}
@@ -303,15 +286,15 @@ func (c *Call) SettleRecords(unknownErr error) {
 			mayStillApply[digest] = mayStillApply[digest] || equal.mayStillApply()
 		}
 	}
-	for index := range c.writes {
-		if write := &c.writes[index]; write.IsMatched && write.Err == nil && mayStillApply[write.Digest] {
+	for _, write := range c.writes {
+		if write.IsMatched && write.Err == nil && mayStillApply[write.Digest] {
 			write.Err = unknownErr
 		}
 	}
 }
 
-// checkCallerLiveness fails unless the caller was waiting within row.MaxCallerSilence before the issue of id.
-// Otherwise a region could accept id after it has forgotten the caller's resend to another gateway.
+// checkCallerLiveness fails unless the caller was waiting within maxCallerSilence before the issue of id.
+// Otherwise a region could accept id after the caller's resend, whose record is deleted.
 func (c *Call) checkCallerLiveness(ctx context.Context, id row.RequestID) error {
 	issueTime := time.UnixMicro(id.GetIssueTime())
 	if c.liveIssueTime.IsZero() {
@@ -319,40 +302,31 @@ func (c *Call) checkCallerLiveness(ctx context.Context, id row.RequestID) error 
 		sendTime := c.connection.GetEarliestSendTime(c.streamID)
 		c.liveIssueTime = issueTime.Add(-max(time.Since(sendTime), time.Since(sendTime.Round(0))))
 	}
-	if issueTime.Sub(c.liveIssueTime).Abs() <= row.MaxCallerSilence {
+	if issueTime.Sub(c.liveIssueTime).Abs() <= maxCallerSilence {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	if !c.ProbeCaller(ctx) {
+	if !c.probeCaller(ctx) {
 		return fmt.Errorf("the caller has answered no ping within %v or its deadline, and may have resent the call: %w", confirmationTimeout, client.ErrUnavailable)
 	}
 	c.liveIssueTime = issueTime
 	return nil
 }
 
-// CheckCaller is checkCallerLiveness for a write without a record, whose protection against a resend has just begun.
-func (c *Call) CheckCaller(ctx context.Context) error {
-	return c.checkCallerLiveness(ctx, row.NewRequestID(time.Now()))
-}
-
-// ProbeCaller reports whether the caller is waiting for the reply. A ping delivers its earlier cancellation.
-func (c *Call) ProbeCaller(ctx context.Context) bool {
+// probeCaller reports whether the caller is waiting for the reply. A ping delivers its earlier cancellation.
+func (c *Call) probeCaller(ctx context.Context) bool {
 	c.tracker.mutex.Lock()
 	defer c.tracker.mutex.Unlock()
 	return c.tracker.awaitEvent(ctx, c.connection.SendProbe()) && !c.connection.HasEnded() && !c.isAbandoned()
 }
-
-// ObserveConfirmation runs onResolved on a new goroutine when the reply is confirmed or lost. It must precede Finish.
-func (c *Call) ObserveConfirmation(onResolved func(isConfirmed bool)) { c.onResolved = onResolved }
 
 // Finish must follow the writes and precede the end of the gRPC call.
 func (c *Call) Finish() {
 	t := c.tracker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index := range c.writes {
-		write := &c.writes[index]
+	for _, write := range c.writes {
 		// The caller may resend without reading the unknown outcome, and must then get the id that may still apply.
 		keepsRecord := write.MayBeUnread && !c.expiryTime.IsZero() && !write.IsSettled
 		if write.IsMatched && write.isUnknown() && !keepsRecord {
@@ -373,7 +347,7 @@ func (c *Call) Finish() {
 	c.writes, c.stream, c.replyTime = nil, nil, time.Now()
 	close(c.finished)
 	t.repliedCalls[c] = true
-	if c.isLost || len(c.records) == 0 && c.unreadDigest == 0 && c.onResolved == nil {
+	if c.isLost || len(c.records) == 0 && c.unreadDigest == 0 {
 		t.resolveCall(c, false)
 	}
 }
@@ -393,9 +367,6 @@ func (t *Tracker) resolveCall(c *Call, isConfirmed bool) {
 		return
 	}
 	c.isResolved = true
-	if c.onResolved != nil {
-		go c.onResolved(isConfirmed)
-	}
 	c.connection.UnwatchReply(c.streamID)
 	delete(t.repliedCalls, c)
 	for _, digest := range c.digests {

@@ -25,8 +25,8 @@ func TestRecordIsSyncedBeforeItsWriteIsSent(t *testing.T) {
 		require.NoError(t, err)
 		defer tracker.Close()
 		handleCall := func(_ any, stream grpc.ServerStream) error {
-			writes := []Write{{Digest: 7, Mutation: client.NewMutation(nil)}}
-			call, err := tracker.BeginCall(stream.Context(), writes, Options{MayBeResend: true})
+			writes := []*Write{{Digest: 7, Mutation: client.NewMutation(nil)}}
+			call, err := tracker.BeginCall(stream.Context(), writes, false)
 			if err != nil {
 				return err
 			}
@@ -43,7 +43,7 @@ func TestRecordIsSyncedBeforeItsWriteIsSent(t *testing.T) {
 			resend := Write{Digest: 7, Mutation: client.NewMutation(nil)}
 			restarted.mutex.Lock()
 			defer restarted.mutex.Unlock()
-			assert.NoError(t, restarted.addWrite(&resend, Options{MayBeResend: true}))
+			assert.NoError(t, restarted.addWrite(&resend))
 			assert.True(t, resend.IsWithheld)
 			return stream.SendMsg(&emptypb.Empty{})
 		}

@@ -3,13 +3,10 @@ package pending
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
@@ -17,9 +14,9 @@ import (
 
 const (
 	// retention is how long a running gateway keeps every unconfirmed record. Google's
-	// Java and Python clients repeat a write for that long.
+	// Python client repeats a write for that long.
 	retention = 10 * time.Minute
-	// minKeptRecordCount of them outlast it, because the Go client repeats a write until its context ends.
+	// minKeptRecordCount of them outlast it, because a program can set a longer timeout.
 	minKeptRecordCount = 1 << 17
 
 	tickInterval = 100 * time.Millisecond
@@ -29,6 +26,8 @@ const (
 	// A reply must be confirmed within confirmationTimeout, and before the call's deadline. The
 	// caller's deadline is taken to be earlier by a tenth of the timeout, up to maxDeadlineError.
 	confirmationTimeout, maxDeadlineError = 10 * time.Second, 250 * time.Millisecond
+	// A request id that is issued over maxCallerSilence after the caller was last known to be waiting needs a ping.
+	maxCallerSilence = 5 * time.Second
 	// probeTimeout is how long a write waits for the connection of an equal one to answer a ping.
 	probeTimeout = 2 * time.Second
 	// expiryTickCount is the number of ticks between two searches for expired records.
@@ -40,8 +39,6 @@ type Tracker struct {
 	stopTicks context.CancelFunc
 	ticking   sync.WaitGroup
 	isClosed  atomic.Bool
-	// ProcessID is random and nonzero. PredecessorID is that of a process whose records this one matches, or else ProcessID.
-	ProcessID, PredecessorID uint64
 
 	mutex        sync.Mutex
 	file         *recordFile
@@ -64,9 +61,6 @@ type unconfirmedRecord struct {
 	expiryTick uint64
 }
 
-// deriveProcessID hashes the random name of a process's record file.
-func deriveProcessID(path string) uint64 { return max(xxhash.Sum64String(filepath.Base(path)), 1) }
-
 // Open returns a tracker with the records that other processes have left in directory.
 func Open(directory string) (*Tracker, error) {
 	file, err := createRecordFile(directory)
@@ -79,10 +73,6 @@ func Open(directory string) (*Tracker, error) {
 	}
 	t.arrivals.startTime = t.tickTime
 	err = t.predecessors.openFiles(directory, file.path)
-	t.ProcessID, t.PredecessorID = deriveProcessID(file.path), deriveProcessID(file.path)
-	if len(t.predecessors.files) > 0 {
-		t.PredecessorID = deriveProcessID(t.predecessors.files[0].Name())
-	}
 	if err := errors.Join(err, t.importEndedFiles()); err != nil {
 		return nil, errors.Join(err, t.predecessors.closeFiles(), file.closeFile())
 	}

@@ -56,8 +56,8 @@ func (c *Call) hashUnreadWrites() (digest Digest) {
 // getUnreadDigest returns zero if the call needs no new unread record.
 func (c *Call) getUnreadDigest() Digest {
 	// A success may have gone to a deliberate equal call, so it leaves the matched record as it is.
-	if c.expiryTime.IsZero() || len(c.matchedUnread) > 0 && !slices.ContainsFunc(c.writes, func(write Write) bool { return write.isUnknown() }) ||
-		!slices.ContainsFunc(c.writes, func(write Write) bool { return write.MayBeUnread && write.mayHaveApplied() }) {
+	if c.expiryTime.IsZero() || len(c.matchedUnread) > 0 && !slices.ContainsFunc(c.writes, func(write *Write) bool { return write.isUnknown() }) ||
+		!slices.ContainsFunc(c.writes, func(write *Write) bool { return write.MayBeUnread && write.mayHaveApplied() }) {
 		return 0
 	}
 	return c.hashUnreadWrites()
@@ -65,7 +65,7 @@ func (c *Call) getUnreadDigest() Digest {
 
 // matchUnread withholds the writes of a call that repeats an unread record after its deadline.
 func (t *Tracker) matchUnread(c *Call) {
-	if slices.ContainsFunc(c.writes, func(write Write) bool { return !write.MayBeUnread }) {
+	if slices.ContainsFunc(c.writes, func(write *Write) bool { return !write.MayBeUnread }) {
 		return // A resend has no such write.
 	}
 	t.releaseClosedConnections()

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,14 +36,11 @@ type wrappedCredentials struct {
 }
 
 func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connectTime := getConnectTime(raw)
 	secured, info, err := w.TransportCredentials.ServerHandshake(raw)
 	if err != nil {
 		return nil, nil, err
 	}
-	conn := newConn(secured)
-	conn.connectTime = connectTime
-	return conn, info, nil
+	return newConn(secured), info, nil
 }
 
 // Conn is the server's end of an HTTP/2 connection.
@@ -53,8 +49,7 @@ type Conn struct {
 	replyWatcher
 	peerSettings
 	received frameScanner
-	// connectTime is that of the TCP handshake, which the kernel completes even while the process is paused.
-	connectTime, openTime time.Time
+	openTime time.Time
 
 	sendTimes sendTimes
 	// probeTimer is nil before StartProbing.
@@ -107,9 +102,6 @@ func GetConn(ctx context.Context) *Conn {
 	return caller.LocalAddr.(localAddress).conn
 }
 
-// GetOpenTime returns when the connection was accepted.
-func (c *Conn) GetOpenTime() time.Time { return c.openTime }
-
 // GetState returns the current state.
 func (c *Conn) GetState() State { return State(c.state.Load()) }
 
@@ -119,22 +111,16 @@ func (c *Conn) AvoidCancelCode() { c.avoidsCancel.Store(true) }
 // RecordAuthority takes the target that the caller dialed. Unless that is the connection's local address,
 // a TCP proxy may close the connection while the caller runs, so only a GOAWAY gives StateClosedByCaller.
 func (c *Conn) RecordAuthority(authority string) {
-	if !c.isOwnAddress(authority) {
+	if !c.IsOwnAddress(authority) {
 		c.mayHaveProxy.Store(true)
 	}
 }
 
-func (c *Conn) isOwnAddress(authority string) bool {
+// IsOwnAddress reports whether authority is the connection's local address.
+func (c *Conn) IsOwnAddress(authority string) bool {
 	address := c.Conn.LocalAddr().String()
 	host, port, _ := net.SplitHostPort(address)
 	return authority == address || authority == "localhost:"+port && net.ParseIP(host).IsLoopback()
-}
-
-// IsLocalTarget reports whether authority can lead only to this server: it is the
-// connection's local address, and no routable one, which a load balancer may share among machines.
-func (c *Conn) IsLocalTarget(authority string) bool {
-	host, _, _ := net.SplitHostPort(authority)
-	return !net.ParseIP(host).IsGlobalUnicast() && c.isOwnAddress(authority)
 }
 
 // Read implements net.Conn.
@@ -183,13 +169,11 @@ func (c *Conn) Write(data []byte) (int, error) {
 		time.AfterFunc(ackDelay, func() { c.insertFrame(frame[:]) })
 		return len(data), nil
 	}
-	output, trailersOffset := data, -1
+	output := data
 	c.sent.scanFrames(data, func(head frameHead, endOffset int) {
 		switch {
 		case head.frameType == http2.FrameHeaders && head.flags.Has(http2.FlagHeadersEndStream):
-			if c.awaitAck(head.streamID, nil) {
-				trailersOffset = endOffset - frameHeaderBytes
-			}
+			c.awaitAck(head.streamID, nil)
 		case head.frameType == http2.FrameHeaders:
 			if probed, isFound := c.headerProbes.LoadAndDelete(head.streamID); isFound {
 				c.awaitAck(0, probed.(chan struct{}))
@@ -202,11 +186,6 @@ func (c *Conn) Write(data []byte) (int, error) {
 			c.isDraining.Store(true)
 		}
 	})
-	// nginx stops reading if its buffer ends with the trailers, unless it has a ping to acknowledge. The payload 0 confirms nothing.
-	if trailersOffset >= 0 && !c.IsGoOrCLibraryPeer() && !c.IsJavaLibraryPeer() {
-		c.output = slices.Insert(append(c.output[:0], output...), trailersOffset, encodePing(0)...)
-		output = c.output
-	}
 	length, err := c.writeWithDueFrames(output)
 	return min(length, len(data)), err
 }

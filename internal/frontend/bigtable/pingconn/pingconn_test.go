@@ -125,31 +125,3 @@ func TestUnreadAckConfirmsAReplyAfterAFailedPing(t *testing.T) {
 		require.Equal(t, StateBroken, conn.GetState(), "the write has consumed the socket's error, so the read gives io.EOF")
 	})
 }
-
-func TestProxyGetsAPingBeforeAndAfterWatchedTrailers(t *testing.T) {
-	for _, isProxy := range []bool{true, false} {
-		var preface, data, trailers bytes.Buffer
-		var settings []http2.Setting
-		var expectedPing []byte
-		if isProxy {
-			settings, expectedPing = []http2.Setting{{ID: http2.SettingEnablePush}}, encodePing(0)
-		}
-		preface.WriteString(http2.ClientPreface)
-		require.NoError(t, http2.NewFramer(&preface, nil).WriteSettings(settings...))
-		require.NoError(t, http2.NewFramer(&data, nil).WriteData(1, false, []byte("reply")))
-		require.NoError(t, http2.NewFramer(&trailers, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true, EndHeaders: true}))
-		base, isConfirmed := &recordingConn{}, false
-		conn := newConn(base)
-		conn.scanPreface(preface.Bytes())
-		conn.WatchReply(1, func(isReceived bool) { isConfirmed = isReceived })
-		reply := slices.Concat(data.Bytes(), trailers.Bytes())
-		length, err := conn.Write(reply)
-		require.NoError(t, err)
-		require.Len(t, reply, length)
-		require.Equal(t, slices.Concat(data.Bytes(), expectedPing, trailers.Bytes(), encodePing(1)), base.takeWritten())
-		conn.receiveAck(0)
-		require.False(t, isConfirmed, "the first ping precedes the trailers")
-		conn.receiveAck(1)
-		require.True(t, isConfirmed)
-	}
-}

@@ -75,7 +75,7 @@ func (w *replyWatcher) endReply(streamID uint32, isReceived bool) {
 }
 
 // awaitAck makes a ping due for the trailers of a watched stream, or for a probe.
-func (w *replyWatcher) awaitAck(streamID uint32, probed chan struct{}) (isDue bool) {
+func (w *replyWatcher) awaitAck(streamID uint32, probed chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
@@ -83,9 +83,7 @@ func (w *replyWatcher) awaitAck(streamID uint32, probed chan struct{}) (isDue bo
 		close(probed)
 	case probed != nil || w.byStream[streamID] != nil:
 		w.awaited = append(w.awaited, awaitedAck{w.pingCount + 1, time.Now(), streamID, probed})
-		return true
 	}
-	return false
 }
 
 // appendDuePing appends a ping to frames if an element of awaited has none yet.

@@ -49,24 +49,14 @@ func (s *sendTimes) recordAck(pingTime time.Time) {
 // GetEarliestSendTime returns a time before which the caller did not begin the stream with streamID.
 // A gRPC client begins none before it has the server's settings.
 func (c *Conn) GetEarliestSendTime(streamID uint32) time.Time {
-	return c.sendTimes.findBound(streamID, c.openTime)
-}
-
-// GetEarliestForwardTime is GetEarliestSendTime for a proxy, which may have the call already when it connects.
-func (c *Conn) GetEarliestForwardTime(streamID uint32) time.Time {
-	return c.sendTimes.findBound(streamID, c.connectTime)
-}
-
-// findBound returns initialTime if no acknowledgment precedes the stream with streamID.
-func (s *sendTimes) findBound(streamID uint32, initialTime time.Time) time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, bound := range slices.Backward(s.bounds) {
+	c.sendTimes.mutex.Lock()
+	defer c.sendTimes.mutex.Unlock()
+	for _, bound := range slices.Backward(c.sendTimes.bounds) {
 		if bound.streamID < streamID {
 			return bound.time
 		}
 	}
-	return initialTime
+	return c.openTime
 }
 
 // StartProbing pings the caller whenever the connection is idle, which keeps GetEarliestSendTime recent.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ var googleRetryCodes = []codes.Code{codes.Unavailable, codes.Aborted, codes.Dead
 // bigtableCaller trusts the statuses, so that the history checks them: a write
 // that the gateway answers with Unavailable is recorded as not applied.
 type bigtableCaller struct {
-	// usesGoogleRetries selects the behavior of Google's clients: no tokens, and a
+	// usesGoogleRetries selects the behavior of Google's clients without cookies: no tokens, and a
 	// resend even if the write may have applied.
 	usesGoogleRetries bool
 	// hasAttemptTimeout is set for all of them but Go's.
@@ -47,11 +48,28 @@ type bigtableCaller struct {
 	connection        *grpc.ClientConn
 }
 
+// addressedCredentials keep the dialed address as the authority of each call, which gRPC would replace by the
+// TLS server name. A gateway refuses writes without a cookie or a token unless the authority is its own.
+type addressedCredentials struct {
+	credentials.TransportCredentials
+	serverName string
+}
+
+// Info implements credentials.TransportCredentials.
+func (addressedCredentials) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+
+// ClientHandshake implements credentials.TransportCredentials.
+func (c addressedCredentials) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return c.TransportCredentials.ClientHandshake(ctx, c.serverName, raw)
+}
+
 // dialBigtable gives tokens to the clients whose connections fail.
 func dialBigtable(config client.Config, address string, clientIndex int) (*bigtableCaller, error) {
 	security := insecure.NewCredentials()
 	if config.TLS != nil {
-		security = credentials.NewTLS(config.TLS)
+		security = addressedCredentials{credentials.NewTLS(config.TLS), config.TLS.ServerName}
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(security), grpc.WithContextDialer(config.Network.Dial),

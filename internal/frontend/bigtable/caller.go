@@ -1,0 +1,86 @@
+package bigtable
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
+)
+
+// The parts of a user agent that identify the gRPC library of a client.
+const (
+	goUserAgent = "grpc-go/"
+	// cUserAgent is the library of Python, Ruby, PHP and C++.
+	cUserAgent    = "grpc-c/"
+	nodeUserAgent = "grpc-node"
+	javaUserAgent = "grpc-java-netty"
+)
+
+// hbaseUserAgent identifies Google's HBase adapter, whose callers see timestamps rounded down to milliseconds.
+const hbaseUserAgent = "bigtable-hbase"
+
+// authorityHeader has the address that the caller dialed.
+const authorityHeader = ":authority"
+
+func hasUserAgent(ctx context.Context, part string) bool {
+	return slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "user-agent"), func(value string) bool { return strings.Contains(value, part) })
+}
+
+// getGoMinorVersion returns N if the user agent names release 1.N of Google's Go client, and otherwise zero.
+func getGoMinorVersion(ctx context.Context) int {
+	_, version, _ := strings.Cut(getHeader(ctx, "user-agent"), "cbt-go/v1.")
+	minorText, _, _ := strings.Cut(version, ".")
+	minorVersion, _ := strconv.Atoi(minorText)
+	return minorVersion
+}
+
+// getHeader joins the values of a request header.
+func getHeader(ctx context.Context, name string) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",")
+}
+
+// isProxied reports whether a header, or the settings of the connection, show that a proxy has terminated the caller's HTTP/2 connection.
+func isProxied(ctx context.Context) bool {
+	for _, header := range [...]string{"x-forwarded-for", "x-forwarded-proto", "forwarded", "via"} {
+		if getHeader(ctx, header) != "" {
+			return true
+		}
+	}
+	connection := pingconn.GetConn(ctx)
+	return (hasUserAgent(ctx, goUserAgent) || hasUserAgent(ctx, cUserAgent) || hasUserAgent(ctx, nodeUserAgent)) && !connection.IsGoOrCLibraryPeer() ||
+		hasUserAgent(ctx, javaUserAgent) && !connection.IsJavaLibraryPeer()
+}
+
+// isDirect reports whether the caller has its own HTTP/2 connection, to an address that reaches no other gateway.
+func (s *Server) isDirect(ctx context.Context) bool {
+	authority := getHeader(ctx, authorityHeader)
+	return !isProxied(ctx) && (pingconn.GetConn(ctx).IsOwnAddress(authority) ||
+		slices.ContainsFunc(s.exclusiveAddresses, func(address string) bool { return strings.EqualFold(address, authority) }))
+}
+
+// checkRecordedCaller refuses a caller without cookies, unless each of its resends will find the records of package pending.
+func (s *Server) checkRecordedCaller(ctx context.Context) error {
+	const prefix = "write refused, because this client sends no cookie and its resend could apply twice: "
+	caller, _ := peer.FromContext(ctx)
+	callerHost, _, _ := net.SplitHostPort(caller.Addr.String())
+	switch authority := getHeader(ctx, authorityHeader); {
+	case isProxied(ctx):
+		return status.Error(codes.FailedPrecondition, prefix+"it connects through an HTTP/2 proxy. Run a gateway on the client's machine and dial it directly")
+	case !s.isDirect(ctx):
+		return status.Errorf(codes.FailedPrecondition, prefix+"it dialed %.300q, which may reach other gateways. Dial a gateway's own IP address, "+
+			"or, if that address reaches only this gateway, start it with --exclusive-address %.300s", authority, authority)
+	case s.stateLifetime == StateOutlivesNoCaller || s.stateLifetime == StateOutlivesLoopbackCallers && !net.ParseIP(callerHost).IsLoopback():
+		return status.Error(codes.FailedPrecondition, prefix+"the gateway's default state directory can be lost while the client runs. "+
+			"Start the gateway with a --state-dir on a persistent volume")
+	default:
+		return nil
+	}
+}
