@@ -67,7 +67,7 @@ func (extensions) GetDeletionCheck(c *Change) change.DeletionCheck {
 
 func (extensions) GetRegionClock(c *Change) int64 { return max(c.Time, c.regionClock) }
 
-func (extensions) GetExpiryTime(c *Change) int64 { return cmp.Or(c.expiryTime, c.Time) }
+func (extensions) GetExpiryTime(c *Change) int64 { return c.expiryTime }
 
 // decodeChange appends the cells of entry to cells, which the result aliases.
 func decodeChange(entry *change.Entry, cells []row.Cell) (decoded Change, extended []row.Cell, err error) {

@@ -31,7 +31,7 @@ func (t *Table) ApplyChanges(ctx context.Context, changes []Change) error {
 		switch {
 		case err != nil:
 		case applied.Kind == ChangeDeleteRange:
-			err = t.deleteRange(ctx, applied.Keys, t.selectRelayedCheck(applied))
+			err = t.DeleteRange(ctx, applied.Keys)
 		case applied.Kind == ChangeFamilies:
 			schemaVersion, err = applied.SchemaVersion, t.replaceFamilies(ctx, applied.Families)
 		default:
@@ -43,14 +43,6 @@ func (t *Table) ApplyChanges(ctx context.Context, changes []Change) error {
 		progress.recordPart(nil)
 	}
 	return progress.markOutcome(t.applyRowChanges(ctx, changes[rowsStart:], &progress))
-}
-
-// selectRelayedCheck returns the failed check of a deletion that is applied to a copy, and otherwise none.
-func (t *Table) selectRelayedCheck(deletion *Change) change.DeletionCheck {
-	if check := deletion.deletionCheck; t.writerToken != 0 && check != nil && check.Result == change.CheckFailed {
-		return *check
-	}
-	return change.DeletionCheck{}
 }
 
 func (c *Change) isOfRow() bool { return c.Kind == ChangePut || c.Kind == ChangeDelete }

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -22,14 +21,10 @@ const maxConcurrentDeleteCount = 64
 // others concurrently. The zero Range deletes every row. An error after the first
 // region matches [ErrOutcomeUnknown].
 func (t *Table) DeleteRange(ctx context.Context, keys Range) error {
-	return t.deleteRange(ctx, keys, change.DeletionCheck{})
-}
-
-func (t *Table) deleteRange(ctx context.Context, keys Range, sourceCheck change.DeletionCheck) error {
 	if err := keys.Validate(); err != nil || keys.IsEmpty() {
 		return t.wrapError("delete rows from", keys.Start, err)
 	}
-	rest, hasRest, err := t.deleteInFirstRegion(ctx, keys, sourceCheck, false)
+	rest, hasRest, err := t.deleteInFirstRegion(ctx, keys, false)
 	if !hasRest {
 		return err
 	}
@@ -38,7 +33,7 @@ func (t *Table) deleteRange(ctx context.Context, keys Range, sourceCheck change.
 	for _, part := range t.divideAtRegions(ctx, rest) {
 		parts.Go(func() (err error) {
 			for hasRest := true; hasRest; {
-				part, hasRest, err = t.deleteInFirstRegion(ctx, part, sourceCheck, true)
+				part, hasRest, err = t.deleteInFirstRegion(ctx, part, true)
 			}
 			return err
 		})
@@ -48,11 +43,11 @@ func (t *Table) deleteRange(ctx context.Context, keys Range, sourceCheck change.
 
 // deleteInFirstRegion deletes the part of keys in the region of keys.Start.
 // isPartlyDeleted says whether the caller has deleted another range.
-func (t *Table) deleteInFirstRegion(ctx context.Context, keys Range, sourceCheck change.DeletionCheck, isPartlyDeleted bool) (rest Range, hasRest bool, err error) {
+func (t *Table) deleteInFirstRegion(ctx context.Context, keys Range, isPartlyDeleted bool) (rest Range, hasRest bool, err error) {
 	var write writeState
 	deletedEnd, _, err := t.sendRouted(ctx, rpc.MethodDeleteRange, clientrpc.Target{Key: keys.Start}, &write, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
-			request := clientrpc.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: row.Range(keys), WriterToken: t.writerToken, SourceCheck: sourceCheck}
+			request := clientrpc.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: row.Range(keys), WriterToken: t.writerToken}
 			return request.Append(payload)
 		})
 	if err == nil && len(deletedEnd) > 0 && bytes.Compare(deletedEnd, keys.Start) <= 0 {

@@ -125,6 +125,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Snapshots are manifests without an owner, cut under a short hold of writes](snapshots.md)
 - [A backup exports a snapshot, and a restore imports one](backups.md)
 - [The change log is ordered by change time, and restores start from periodic snapshots](change-log.md)
+- [Which snapshots precede cluster version 3](replay-base-version.md)
 - [A continuous backup is a tree of segments, and a second site applies repeatable rounds](change-consumers.md)
 - [Reading a row above one reply atomically](pinned-rows.md)
 - [Guards on destructive commands](destructive-commands.md)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -40,6 +41,10 @@ type admin struct {
 	// isRenewed holds, by id, the tables in creation and the temporary tables and snapshots that a request has used recently.
 	isRenewed       syncutil.ExpiringMap[uint64, bool]
 	serverStateLock *semaphore.Weighted
+	// restoreQueues holds, by table id, the requests that wait in acquireRestoreLock.
+	restoreQueues syncutil.Map[uint64, *semaphore.Weighted]
+	// v3Revision is the last result of metastore.Store.LoadV3Revision.
+	v3Revision atomic.Uint64
 }
 
 // executeRequest returns when the operation of request is complete. A repeated
@@ -67,7 +72,9 @@ func (a *admin) executeRequest(ctx context.Context, request *pb.AdminRequest) (*
 	case *pb.AdminRequest_GetSnapshotCursor:
 		response.SnapshotCursor, err = a.getSnapshotCursor(ctx, request.Table, operation.GetSnapshotCursor)
 	case *pb.AdminRequest_GetClusterTime:
-		response.ClusterTime, err = a.getClusterTime(ctx, request.Table)
+		if response.ClusterTime, err = a.getClusterTime(ctx, request.Table); err == nil {
+			response.ClusterTime.V3Revision, err = a.store.LoadV3Revision(ctx)
+		}
 	case *pb.AdminRequest_RenewSnapshot:
 		response.TemporarySnapshot, err = a.renewSnapshot(operation.RenewSnapshot)
 	case *pb.AdminRequest_RenewTable:

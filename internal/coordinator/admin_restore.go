@@ -16,7 +16,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -47,18 +46,24 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 		check, err := protection.SimulateRestoreCheck(ctx, a.pool, a.tracker.getCatalog, table.Id, keys)
 		return &pb.SnapshotResolution{SnapshotId: snapshot.Id, TableId: table.GetId(), DeletionCheck: check.Append(nil)}, err
 	}
-	resolved, err := a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {
-		if restore.ReplacesRange {
-			return a.restoreRange(ctx, request.RequestId, resolved, keys)
-		}
-		return a.restoreTable(ctx, request, resolved, func(definition *pb.Table) {
-			definition.Grants, definition.FormerIds, definition.Schema.ChangeRetentionMicroseconds = restore.Grants, nil, 0
-			delete(definition.Attributes, row.ProtectionAttribute)
-			definition.Follower = restore.Follower
-			definition.IsTemporary = restore.IsTemporary && a.tracker.getClusterVersion() >= clusterversion.V2 // Release 0.3.0 knows no renewal.
-			definition.HoldsExpiry = definition.IsTemporary && restore.HoldsExpiry && a.canHoldExpiry()
+	var resolved *pb.SnapshotResolution
+	var err error
+	if restore.ReplacesRange {
+		err = a.runWithRestoreLock(ctx, request, func() (err error) {
+			resolved, err = a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {
+				return a.restoreRange(ctx, request.RequestId, resolved, keys)
+			})
+			return err
 		})
-	})
+	} else {
+		resolved, err = a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {
+			return a.restoreTable(ctx, request, resolved, func(definition *pb.Table) {
+				definition.Grants, definition.FormerIds, definition.Schema.ChangeRetentionMicroseconds = restore.Grants, nil, 0
+				delete(definition.Attributes, row.ProtectionAttribute)
+				definition.Follower, definition.IsTemporary, definition.HoldsExpiry = restore.Follower, restore.IsTemporary, restore.IsTemporary && restore.HoldsExpiry
+			})
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -79,8 +84,7 @@ func (a *admin) restoreOnce(
 			return nil, err
 		}
 		now, err := readClusterTime(a.timeKeeper)
-		resolved.UnixMicroseconds, resolved.UsesReceipts = now.ClusterMicroseconds, a.tracker.getClusterVersion() >= clusterversion.V3
-		if err == nil && resolved.UsesReceipts {
+		if resolved.UsesReceipts = true; err == nil {
 			resolved.UnixMicroseconds, err = a.allocateRestoreTime(ctx, now.ClusterMicroseconds)
 		}
 		return resolved, err
@@ -89,7 +93,9 @@ func (a *admin) restoreOnce(
 		return nil, err
 	}
 	isFinal, err := a.hasFinalOutcome(ctx, request)
-	if !isFinal && err == nil {
+	if !isFinal && err == nil && !resolved.UsesReceipts {
+		err = rpc.Errorf(rpc.CodeConflict, "the restore began before cluster version 3, and may be applied in part; repeat it")
+	} else if !isFinal && err == nil {
 		err = restore(resolved)
 	}
 	// The marker may be the refusal of another attempt, which has restored nothing.
@@ -118,6 +124,12 @@ func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys r
 	}
 	for index, part := range parts {
 		parts[index], files = part.InferHoldTime(snapshot, holdTime, checkpointRevision), append(files, listStoredFiles(part.Manifest)...)
+		// The id is the revision of the snapshot's creation. A repair and a new expiry raise the later revisions too.
+		isAmbiguous := parts[index].Manifest.HoldTime != part.Manifest.HoldTime && !snapshot.IsDroppedTable() && snapshot.Id < uint64(checkpointRevision)
+		if isAmbiguous && snapshot.Table.Schema.HasTTL() {
+			return snapshot, nil, rpc.Errorf(rpc.CodeInvalid,
+				"snapshot %q does not record whether it is from the current hold of expiry, so its cells may have expired before that hold; repeat this after `regiondb clock confirm`", snapshot.Name)
+		}
 	}
 	survey, _ := a.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having its copies.
 	lostIndex := slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool {
@@ -153,7 +165,7 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 	rewritesFiles := removesTTL(request) && definition.Schema.HasTTL()
 	if rewritesFiles {
 		definition.Schema.RemoveTTLs()
-		if err := a.checkRestorableRange(snapshot, definition); err != nil {
+		if err := checkRestorable(snapshot, definition); err != nil {
 			return err
 		}
 	}
@@ -228,21 +240,17 @@ type partRestore struct {
 // restoreParts has the table's owners replace their rows in keys by those of parts.
 func (a *admin) restoreParts(ctx context.Context, restore partRestore, parts []metastore.SnapshotPart, keys row.Range) error {
 	limit := restoredPartsPerServer * max(len(a.tracker.directory.ListServers()), 1)
-	var restoreID uint64
-	if restore.resolved.UsesReceipts {
-		restoreID = restore.requestID
-	}
 	return syncutil.RunEach(ctx, slices.All(parts), limit, func(ctx context.Context, _ int, part metastore.SnapshotPart) error {
 		remaining := part.GetKeys().Intersect(keys)
 		return retryOperation(ctx, func() error {
 			catalog := a.tracker.getCatalog()
-			if err := a.checkRestorableRange(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
+			if err := checkRestorable(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
 				return err
 			}
 			route := catalog.FindRoute(restore.tableID, remaining.Start)
 			response, err := callServer(ctx, a.caller, route.Incarnation, noderpc.RestoreRange.Call, &pb.RestoreRangeRequest{
 				Region: newTarget(route), PartId: part.GetID(), StartKey: remaining.Start, EndKey: remaining.End,
-				RequestId: deriveWriteID(restore.requestID, restore.resolved.UnixMicroseconds, remaining.Start), RestoreId: restoreID,
+				RequestId: deriveWriteID(restore.requestID, restore.resolved.UnixMicroseconds, remaining.Start), RestoreId: restore.requestID,
 				DeletionCheck: restore.resolved.DeletionCheck,
 			})
 			if err != nil || bytes.Equal(response.EndKey, remaining.End) {

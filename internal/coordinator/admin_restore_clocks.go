@@ -7,7 +7,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -26,9 +25,6 @@ func (a *admin) allocateRestoreTime(ctx context.Context, clusterTime int64) (int
 	}
 	return restoreTime, err
 }
-
-// canHoldExpiry reports whether every server obeys pb.Table.HoldsExpiry.
-func (a *admin) canHoldExpiry() bool { return a.tracker.getClusterVersion() >= clusterversion.V3 }
 
 // advanceClocks applies advance to the regions of table in its key range.
 func (a *admin) advanceClocks(ctx context.Context, table *pb.Table, advance *pb.ClockAdvance) error {

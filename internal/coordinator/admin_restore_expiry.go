@@ -9,7 +9,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -32,7 +31,7 @@ func (a *admin) reportExpiredCells(ctx context.Context, request *pb.AdminRequest
 		return nil
 	}
 	result := &pb.RestoreResult{SnapshotName: snapshot.Name, IsCountPartial: true}
-	if table, err := a.tracker.findTable(request.Table); err == nil && a.tracker.getClusterVersion() >= clusterversion.V2 {
+	if table, err := a.tracker.findTable(request.Table); err == nil {
 		if request.GetUndropTable() != nil {
 			// The table's TTL may have been raised since, which revives no cell.
 			table = &pb.Table{Id: table.Id, Schema: snapshot.Table.Schema}
@@ -77,8 +76,6 @@ func (a *admin) readParts(ctx context.Context, table *pb.Table, parts []metastor
 			response, err := callServer(ctx, a.caller, route.Incarnation, noderpc.CountExpiredCells.Call, request)
 			if rpc.GetCode(err) == rpc.CodeCorrupt {
 				return rpc.Errorf(rpc.CodeInvalid, "the snapshot's rows in [%.64q, %.64q) are damaged; other key ranges can be restored: %v", counted.Start, counted.End, err)
-			} else if rpc.GetCode(err) == rpc.CodeInvalid && a.tracker.getClusterVersion() < clusterversion.V2 {
-				return nil // Release 0.3.0 does not serve the method.
 			}
 			cellCount.Add(response.GetCellCount())
 			return err

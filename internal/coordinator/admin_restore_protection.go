@@ -29,7 +29,7 @@ func (a *admin) checkRestoreOnce(ctx context.Context, restore partRestore, parts
 			return err
 		}
 		catalog := a.tracker.getCatalog()
-		if err := a.checkRestorableRange(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
+		if err := checkRestorable(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
 			return err
 		}
 		return protection.CheckRange(ctx, a.pool, catalog, restore.tableID, keys)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,7 +37,7 @@ func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string]
 }
 
 // trimAttributeChanges drops the oldest values, and then the oldest changes but the last, until the
-// history is within its limits and table within maxTableBytes, towards which release 0.4.0 counts it too.
+// history is within its limits and table within maxTableBytes.
 func trimAttributeChanges(table *pb.Table) {
 	table.AttributeChanges = table.AttributeChanges[max(len(table.AttributeChanges)-maxAttributeChangeCount, 0):]
 	excessBytes := max(getHistoryBytes(table.AttributeChanges)-maxAttributeHistoryBytes, proto.Size(table)-maxTableBytes)
@@ -63,35 +62,16 @@ func getAttributeSequence(table *pb.Table) uint64 {
 
 // replayAttributeChanges gives definition, a copy of base's, the attributes of its table at instant.
 func (a *admin) replayAttributeChanges(ctx context.Context, base *pb.Snapshot, definition *pb.Table, instant int64) error {
-	if err := a.tracker.mirror.Sync(ctx); err != nil {
+	v3Revision, err := a.store.LoadV3Revision(ctx)
+	if err := cmp.Or(err, a.tracker.mirror.Sync(ctx)); err != nil {
 		return err
 	}
-	table := a.tracker.getCatalog().GetTable(definition.Id)
-	next := queryCluster(a.tracker, func(c clusterView) *pb.Snapshot { return c.findNextSnapshot(base, instant) })
-	if later := cmp.Or(next.GetTable(), table); later != nil && hasUnrecordedChange(base.Table, later) {
+	if base.Id <= v3Revision {
 		return rpc.Errorf(rpc.CodeInvalid,
-			"the attributes of table %q at that time are unknown, because a leader of release 0.4.0 changed them after snapshot %q without recording the time; restore into an existing table with --all, or choose a time from the next snapshot on, which `regiondb snapshot list --bases` shows",
-			later.Name, base.Name)
+			"the attributes of table %q at that time are unknown, because snapshot %q precedes cluster version 3, and release 0.4.0 recorded no change of them; restore into an existing table with --all, or choose a time from a later snapshot on, which `regiondb snapshot list --bases` shows",
+			base.Table.Name, base.Name)
 	}
-	return applyAttributeChanges(definition, table, instant)
-}
-
-// findNextSnapshot returns the first ready snapshot of base's table that precedes neither base nor instant, or nil.
-func (c clusterView) findNextSnapshot(base *pb.Snapshot, instant int64) (next *pb.Snapshot) {
-	for id, snapshot := range c.Snapshots {
-		isCandidate := snapshot.Table.Id == base.Table.Id && snapshot.State == pb.Snapshot_STATE_READY && id >= base.Id && snapshot.UnixMicroseconds >= instant
-		if isCandidate && (next == nil || id < next.Id) {
-			next = snapshot.Snapshot
-		}
-	}
-	return next
-}
-
-// hasUnrecordedChange reports whether the history of later leads from earlier to other attributes than
-// its own. A leader of release 0.4.0 has then changed them.
-func hasUnrecordedChange(earlier, later *pb.Table) bool {
-	replayed := &pb.Table{Attributes: maps.Clone(earlier.Attributes), AttributeChanges: earlier.AttributeChanges}
-	return applyAttributeChanges(replayed, later, math.MaxInt64) == nil && !maps.EqualFunc(replayed.Attributes, later.Attributes, bytes.Equal)
+	return applyAttributeChanges(definition, a.tracker.getCatalog().GetTable(definition.Id), instant)
 }
 
 // applyAttributeChanges applies the changes of table that follow definition, up to instant.

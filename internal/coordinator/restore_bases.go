@@ -15,7 +15,8 @@ import (
 )
 
 // A restore to an instant is a snapshot plus the changes since. So the leader snapshots each
-// table with a change retention at intervals, after each schema change, and when expiry becomes held.
+// table with a change retention at intervals, after each schema change, when expiry becomes held,
+// and when its newest base precedes cluster version 3.
 
 const minChangeRetention, maxChangeRetention = time.Second, 10 * 366 * 24 * time.Hour
 
@@ -23,13 +24,10 @@ const minChangeRetention, maxChangeRetention = time.Second, 10 * 366 * 24 * time
 const maxBaseCount = 7
 
 func (a *admin) checkChangeRetention(microseconds int64) error {
-	if microseconds == 0 {
-		return nil
-	}
-	if microseconds < minChangeRetention.Microseconds() || microseconds > maxChangeRetention.Microseconds() {
+	if microseconds != 0 && (microseconds < minChangeRetention.Microseconds() || microseconds > maxChangeRetention.Microseconds()) {
 		return rpc.Errorf(rpc.CodeInvalid, "the change retention is %d microseconds, expected 0, or %v to %v", microseconds, minChangeRetention, maxChangeRetention)
 	}
-	return a.requireV2("a change retention")
+	return nil
 }
 
 func keepsChanges(table *pb.Table) bool {
@@ -37,7 +35,16 @@ func keepsChanges(table *pb.Table) bool {
 }
 
 func (l *leader) startRestoreBaseTasks(c clusterView, now *pb.ClockReading) {
-	clusterTime, isExpiryHeld := now.ClusterMicroseconds, now.IsExpiryHeld
+	clusterTime, isExpiryHeld, v3Revision := now.ClusterMicroseconds, now.IsExpiryHeld, l.admin.v3Revision.Load()
+	if v3Revision == 0 {
+		l.tasks.startTask("load the revision of version 3", 0, func(ctx context.Context, _ uint64) error {
+			revision, err := l.admin.store.LoadV3Revision(ctx)
+			if err == nil {
+				l.admin.v3Revision.Store(revision)
+			}
+			return err
+		})
+	}
 	hasRecentBase, readyBases := map[uint64]bool{}, map[uint64][]*pb.Snapshot{}
 	for id, base := range c.Snapshots {
 		if !base.IsRestoreBase || base.State == pb.Snapshot_STATE_DELETING {
@@ -55,11 +62,12 @@ func (l *leader) startRestoreBaseTasks(c clusterView, now *pb.ClockReading) {
 	}
 	for tableID, bases := range readyBases {
 		table, newest := c.Tables[tableID].Table, slices.MaxFunc(bases, compareSnapshotIDs)
-		if age := time.Duration(clusterTime-newest.UnixMicroseconds) * time.Microsecond; hasDefinition(newest, table) && age.Abs() < table.Schema.GetRestoreBaseInterval() {
+		age := time.Duration(clusterTime-newest.UnixMicroseconds) * time.Microsecond
+		if newest.Id > v3Revision && hasDefinition(newest, table) && age.Abs() < table.Schema.GetRestoreBaseInterval() {
 			// Only a base that was cut during a hold has the times at which the TTL clocks stopped.
 			hasRecentBase[tableID] = hasRecentBase[tableID] || !table.Schema.HasTTL() || newest.UnixMicroseconds >= now.GetHoldTime() || now.GetHoldTime() == clusterTime
 		}
-		for _, base := range selectUnneededBases(bases, c.Tables[tableID].Schema, clusterTime, isExpiryHeld) {
+		for _, base := range selectUnneededBases(bases, c.Tables[tableID].Schema, clusterTime, isExpiryHeld, v3Revision) {
 			l.tasks.startTask("delete snapshot", base.Id, l.admin.deleteSnapshot)
 		}
 	}
@@ -82,8 +90,8 @@ func hasDefinition(base *pb.Snapshot, table *pb.Table) bool {
 // maxBaseCount bases, it returns the one whose neighbors are closest to each other. It prefers
 // one with its predecessor's hold of expiry, and then attributes, because no change records those, unless
 // the changes since that predecessor would be discarded before the successor covers the retention.
-// The first base after a change that the history lacks is neither counted nor selected then.
-func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryHeld bool) []*pb.Snapshot {
+// The first base after v3Revision counts like the first of a hold.
+func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryHeld bool, v3Revision uint64) []*pb.Snapshot {
 	slices.SortFunc(bases, compareSnapshotIDs)
 	isOlder := func(base *pb.Snapshot, age time.Duration) bool {
 		return !isExpiryHeld && clusterTime-base.UnixMicroseconds > age.Microseconds()
@@ -99,30 +107,21 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 	if len(unneeded) > 0 || len(bases) <= maxBaseCount {
 		return unneeded
 	}
-	var candidates []int
-	for index := 1; index < len(bases)-1; index++ {
-		if !hasUnrecordedChange(bases[index-1].Table, bases[index].Table) {
-			candidates = append(candidates, index)
-		}
-	}
-	if len(candidates)+2 <= maxBaseCount {
-		return nil
-	}
 	getGap := func(index int) int64 { return bases[index+1].UnixMicroseconds - bases[index-1].UnixMicroseconds }
 	maxGap := (schema.GetChangeLifetime() - schema.GetChangeRetention()).Microseconds()
 	getDeletionCost := func(index int) int {
 		switch base, previous := bases[index], bases[index-1]; {
 		case getGap(index) > maxGap:
 			return 3
-		case base.HoldTime != 0 && base.HoldTime != previous.HoldTime:
+		case base.HoldTime != 0 && base.HoldTime != previous.HoldTime, previous.Id <= v3Revision && base.Id > v3Revision:
 			return 2
 		case !hasDefinition(base, previous.Table):
 			return 1
 		}
 		return 0
 	}
-	closest := candidates[0]
-	for _, index := range candidates[1:] {
+	closest := 1
+	for index := 2; index < len(bases)-1; index++ {
 		if cmp.Or(cmp.Compare(getDeletionCost(index), getDeletionCost(closest)), cmp.Compare(getGap(index), getGap(closest))) < 0 {
 			closest = index
 		}

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -41,30 +40,14 @@ func setRecordedAttribute(t *testing.T, table *pb.Table, clusterTime int64, valu
 	require.NoError(t, applyAlteration(table, &pb.AlterTable{SetAttributes: attributes}))
 }
 
-func TestBaseWithAnUnrecordedAttributeChangeIsKept(t *testing.T) {
+func TestFirstBaseOfClusterVersion3IsKept(t *testing.T) {
 	table := &pb.Table{Schema: &pb.Schema{ChangeRetentionMicroseconds: time.Hour.Microseconds()}}
-	bases := []*pb.Snapshot{{Table: proto.CloneOf(table)}}
-	table.Attributes = map[string][]byte{"unrecorded": []byte("set by a leader of release 0.4.0")}
-	var created []*pb.Snapshot
-	for index := range int64(2 * maxBaseCount) {
-		if index > 0 {
-			setRecordedAttribute(t, table, 1<<index, []byte{byte(index)})
-		}
-		created = append(created, &pb.Snapshot{Id: uint64(index + 1), UnixMicroseconds: 1 << index, Table: proto.CloneOf(table)})
-		bases = append(bases, created[index])
-		unneeded := slices.Clone(selectUnneededBases(bases, table.Schema, 1<<index, false))
-		bases = slices.DeleteFunc(bases, func(base *pb.Snapshot) bool { return slices.Contains(unneeded, base) })
+	var bases []*pb.Snapshot
+	for index := range maxBaseCount + 1 {
+		bases = append(bases, &pb.Snapshot{Id: uint64(10 * (index + 1)), UnixMicroseconds: 1 << index, Table: table})
 	}
-	selected := bases[0]
-	for _, expected := range created {
-		if slices.Contains(bases, expected) {
-			selected = expected
-		}
-		restored := proto.CloneOf(selected.Table)
-		require.NoError(t, applyAttributeChanges(restored, table, expected.UnixMicroseconds))
-		require.Equal(t, expected.Table.Attributes, restored.Attributes)
-	}
-	require.Len(t, bases, maxBaseCount+1)
+	require.Equal(t, bases[1:2], selectUnneededBases(bases, table.Schema, 1<<maxBaseCount, false, 5))
+	require.Equal(t, bases[2:3], selectUnneededBases(bases, table.Schema, 1<<maxBaseCount, false, 15))
 }
 
 func TestAttributeHistoryStaysWithinTheTableLimit(t *testing.T) {
@@ -72,7 +55,7 @@ func TestAttributeHistoryStaysWithinTheTableLimit(t *testing.T) {
 	for _, freeBytes := range []int{100_000, 20_000, 200} {
 		require.NoError(t, applyAlteration(table, &pb.AlterTable{SetAttributes: map[string][]byte{"large": make([]byte, maxTableBytes-freeBytes)}}))
 		for index := range 400 {
-			require.LessOrEqual(t, proto.Size(table), maxTableBytes, "release 0.4.0 refuses to alter a larger record")
+			require.LessOrEqual(t, proto.Size(table), maxTableBytes)
 			setRecordedAttribute(t, table, 1, bytes.Repeat([]byte{byte(index)}, 100))
 		}
 	}

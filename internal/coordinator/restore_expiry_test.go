@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -36,19 +35,15 @@ func (f *fixture) createExpiredSnapshot() (cutValues, liveValues map[string]stri
 }
 
 func TestRestoreShowsNoExpiredCell(t *testing.T) {
-	for name, version := range map[string]clusterversion.Version{"v1": clusterversion.V1, "latest": clusterversion.Latest} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, memcluster.Options{ServerCount: 3, ClusterVersion: version}, 3, func(t *testing.T, f *fixture) {
-				_, liveValues := f.createExpiredSnapshot()
-				require.Equal(t, liveValues, f.scanSnapshot(snapshotName))
-				require.NoError(t, f.table.Undrop(t.Context()))
-				require.Equal(t, liveValues, f.scanValues(f.table))
-				require.NoError(t, f.table.RestoreRange(t.Context(), snapshotName, client.Range{}))
-				require.Equal(t, liveValues, f.scanValues(f.table))
-				require.Len(t, f.listSnapshots(), 2, "the undrop keeps the only copy of the expired cells")
-			})
-		})
-	}
+	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+		_, liveValues := f.createExpiredSnapshot()
+		require.Equal(t, liveValues, f.scanSnapshot(snapshotName))
+		require.NoError(t, f.table.Undrop(t.Context()))
+		require.Equal(t, liveValues, f.scanValues(f.table))
+		require.NoError(t, f.table.RestoreRange(t.Context(), snapshotName, client.Range{}))
+		require.Equal(t, liveValues, f.scanValues(f.table))
+		require.Len(t, f.listSnapshots(), 2, "the undrop keeps the only copy of the expired cells")
+	})
 }
 
 func TestRangeRestoresUnderRaisedLimits(t *testing.T) {

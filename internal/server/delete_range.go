@@ -7,9 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -29,11 +27,6 @@ func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Res
 		return
 	}
 	snapshot := s.GetCatalog() // A later one could have a protection that admitRangeDeletion has not enforced.
-	hasSourceCheck := request.SourceCheck.Result == change.CheckFailed
-	if hasSourceCheck && clusterversion.Get(snapshot.GetSettings()) < clusterversion.V3 { // The catalog may be stale.
-		responder.ReplyError(rpc.Errorf(rpc.CodeUnavailable, "a deletion with its source's check needs cluster version 3"))
-		return
-	}
 	unregister, err := s.admitRangeDeletion(from.ctx, owned.route.TableId, request.Range)
 	if err != nil {
 		responder.ReplyError(err)
@@ -41,9 +34,6 @@ func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Res
 	}
 	s.deletions.addDeletion(deletionSource{from.identity, s.GetCatalog().GetTable(owned.route.TableId).GetName()}, request.Range)
 	check := protection.SimulateCheck(from.ctx, s.controlPool, snapshot, owned.route.TableId, request.Range)
-	if hasSourceCheck {
-		check = request.SourceCheck
-	}
 	owned.DeleteRange(request.ID, request.Range, check, s.newWriterGuard(owned.route.TableId, request.WriterToken), func(endKey []byte, err error) {
 		if errors.Is(err, region.ErrLogFull) {
 			owned.RunAfterPendingWrites(unregister) // The deletion can still apply.

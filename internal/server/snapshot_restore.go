@@ -15,8 +15,8 @@ import (
 
 // restoreRange fails with rpc.CodeInvalid if no retry of the request can succeed.
 func (s *Server) restoreRange(ctx context.Context, request *pb.RestoreRangeRequest) (*pb.RestoreRangeResponse, error) {
-	if len(request.RequestId) != row.RequestIDBytes {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "request_id has %d bytes, expected %d", len(request.RequestId), row.RequestIDBytes)
+	if len(request.RequestId) != row.RequestIDBytes || request.RestoreId == 0 {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "request_id has %d bytes and restore_id=%d, expected %d bytes and a nonzero id", len(request.RequestId), request.RestoreId, row.RequestIDBytes)
 	}
 	regions, err := s.current.Load().getRegions([]*pb.RegionTarget{request.Region})
 	if err != nil {
@@ -46,12 +46,7 @@ func (s *Server) restoreRange(ctx context.Context, request *pb.RestoreRangeReque
 	commit := func(ctx context.Context, manifest *pb.Manifest) error {
 		return owned.commitManifestIf(ctx, manifest, metastore.RequirePart(part))
 	}
-	var endKey []byte
-	if id := row.RequestID(request.RequestId); request.RestoreId != 0 {
-		endKey, err = owned.RestoreRangeOnce(ctx, request.RestoreId, id, keys, part.Manifest, check, commit)
-	} else {
-		endKey, err = owned.RestoreRange(ctx, id, keys, part.Manifest, commit)
-	}
+	endKey, err := owned.RestoreRangeOnce(ctx, request.RestoreId, row.RequestID(request.RequestId), keys, part.Manifest, check, commit)
 	if _, isStale := errors.AsType[*dedup.StaleRequestError](err); isStale {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%w", err)
 	}

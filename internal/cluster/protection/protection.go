@@ -19,7 +19,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -59,7 +58,7 @@ func CheckRange(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot
 func SimulateCheck(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range) change.DeletionCheck {
 	table, check := snapshot.GetTable(tableID), change.DeletionCheck{Result: change.CheckPassed, Keys: keys}
 	switch {
-	case table.GetSchema().GetChangeRetention() == 0 || clusterversion.Get(snapshot.GetSettings()) < clusterversion.V3:
+	case table.GetSchema().GetChangeRetention() == 0:
 		return change.DeletionCheck{}
 	case IsEnabled(table):
 		return check
@@ -118,9 +117,6 @@ func SimulateRestoreCheck(ctx context.Context, peers *rpc.Pool, getCatalog func(
 func checkRemainingRows(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range, refusal error) error {
 	if refusal == nil || keys.IsUnbounded() {
 		return refusal
-	}
-	if clusterversion.Get(snapshot.GetSettings()) < clusterversion.V2 {
-		return nil // The owners may not know noderpc.FindRow.
 	}
 	finder := newRowFinder(peers, snapshot, tableID)
 	finder.skipsPendingDeletions = true

@@ -85,7 +85,7 @@ func newTablePromoteCommand() *cobra.Command {
 		case promotion.CompleteUntil.IsZero():
 			run.printLine("promoted table %s; its progress could not be read from table %s", arguments[0], replicate.ProgressTableName)
 		default:
-			run.printLine("promoted table %s; it has every change of its source up to %s", arguments[0], promotion.CompleteUntil.UTC().Format(time.RFC3339Nano))
+			run.printLine("promoted table %s; to list the changes that it may lack, run in its source's cluster: regiondb changes %[1]s --since %s", arguments[0], promotion.CompleteUntil.UTC().Format(time.RFC3339Nano))
 		}
 		for _, keys := range promotion.PartialKeys {
 			run.printLine("warning: the keys [%q, %q) may hold a part of a later write, such as some of the rows of a range restore; "+

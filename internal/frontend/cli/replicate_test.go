@@ -61,7 +61,7 @@ func checkConsumerCommands(t *testing.T) {
 	require.Equal(t, requireSuccess(t, "scan --json followed"), requireSuccess(t, "scan --json followed"+inSecond))
 	require.Contains(t, requireSuccess(t, "table list"+inSecond), "followed (read-only copy)")
 	requireFailure(t, "put followed c m:x=1"+inSecond, "table promote followed")
-	require.Contains(t, requireSuccess(t, "table promote followed"+inSecond), "every change of its source up to")
+	require.Contains(t, requireSuccess(t, "table promote followed"+inSecond), "regiondb changes followed --since 2")
 	require.Contains(t, requireSuccess(t, "table promote followed"+inSecond), "already accepts writes")
 	requireSuccess(t, "put followed c m:x=1"+inSecond)
 	requireSuccess(t, "table drop followed --purge")

@@ -3,9 +3,7 @@ package consumer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
@@ -19,15 +17,20 @@ type ClusterTime struct {
 	ClockSteps, SkippedTimes []client.TimeRange
 	// ExpiryHolds are the intervals in which the TTL clocks did not advance. A current one ends at math.MaxInt64.
 	ExpiryHolds []client.TimeRange
+	v3Revision  uint64
 }
 
-// GetClusterTime returns this machine's time, without steps, if the leader is of a release up to 0.4.0.
+// FollowsV3 reports whether the cluster's snapshot with snapshotID is known to be from cluster version 3 or later.
+// The cluster has then recorded every hold of expiry since that snapshot.
+func (t ClusterTime) FollowsV3(snapshotID uint64) bool {
+	return t.v3Revision != 0 && snapshotID > t.v3Revision
+}
+
+// GetClusterTime asks the leader. tableName may be empty.
 func GetClusterTime(ctx context.Context, cluster *client.Client, tableName string) (ClusterTime, error) {
 	response, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_GetClusterTime{GetClusterTime: &pb.Empty{}}})
-	if errors.Is(err, client.ErrInvalid) {
-		return ClusterTime{UnixMicroseconds: time.Now().UnixMicro()}, nil
-	}
-	result, tolerance := ClusterTime{UnixMicroseconds: response.GetClusterTime().GetUnixMicroseconds()}, pb.TimeStepTolerance.Microseconds()
+	result := ClusterTime{UnixMicroseconds: response.GetClusterTime().GetUnixMicroseconds(), v3Revision: response.GetClusterTime().GetV3Revision()}
+	tolerance := pb.TimeStepTolerance.Microseconds()
 	for _, step := range response.GetClusterTime().GetSteps() {
 		if step.IsBackward() {
 			result.ClockSteps = append(result.ClockSteps, client.TimeRange{Start: step.ToMicroseconds - tolerance, End: step.FromMicroseconds + tolerance})

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -13,6 +14,8 @@ type FamilyReport struct {
 	Keys row.Range
 	// Time is the change time. The previous TTLs applied up to ExpiryTime.
 	Time, ExpiryTime int64
+	// HasExpiryTime is false if ExpiryTime is an estimate. Releases up to 0.4.0 recorded none.
+	HasExpiryTime bool
 }
 
 // FamilyReports maps a schema version to its reports, which may span batches.
@@ -22,7 +25,8 @@ type FamilyReports map[uint64][]FamilyReport
 func (f FamilyReports) AddChanges(changes []client.Change) {
 	for index := range changes {
 		if next := &changes[index]; next.Kind == client.ChangeFamilies {
-			f[next.SchemaVersion] = append(f[next.SchemaVersion], FamilyReport{row.Range(next.Keys).Clone(), next.Time, extension.GetExpiryTime(next)})
+			expiryTime := extension.GetExpiryTime(next)
+			f[next.SchemaVersion] = append(f[next.SchemaVersion], FamilyReport{row.Range(next.Keys).Clone(), next.Time, cmp.Or(expiryTime, next.Time), expiryTime != 0})
 		}
 	}
 }

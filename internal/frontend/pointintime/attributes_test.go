@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
@@ -121,57 +122,45 @@ func TestRowsOfAnInstantBeyondTheAttributeHistoryAreRestored(t *testing.T) {
 	})
 }
 
-func TestInstantAfterAnUnrecordedAttributeChangeIsRefused(t *testing.T) {
-	for name, hasNextBase := range map[string]bool{"before the next base": false, "after the next base": true} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
-				earlierInstant := f.setOwnerAttributes([]string{"support", "billing"})[0]
-				instant := f.setUnrecordedOwner("sales")
-				f.rejectsNewBases.Store(!hasNextBase)
-				time.Sleep(10 * time.Second)
-				_, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant)
-				require.ErrorIs(t, err, client.ErrInvalid)
-				require.ErrorContains(t, err, "without recording the time")
-
-				staging, err := pointintime.StageRows(t.Context(), f.client, tableName, client.Range{}, instant)
-				require.NoError(t, err)
-				require.NoError(t, staging.Discard(t.Context()))
-				f.rejectsNewBases.Store(false)
-				time.Sleep(10 * time.Second)
-				f.requireOwnerAttribute(earlierInstant, "support")
-				f.requireOwnerAttribute(getInstant(), "sales")
-			})
-		})
-	}
-}
-
-func TestInstantBeforeTheRevertOfAnUnrecordedChangeHasItsAttributes(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestNewTableIsRefusedFromABaseBeforeClusterVersion3(t *testing.T) {
 	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
 		f.setOwnerAttribute("billing")
-		instant := f.setUnrecordedOwner("sales")
-		f.setUnrecordedOwner("billing")
-		staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant)
+		// A leader of release 0.4.0 adds no entry to AttributeChanges and no base. The second update reverts the first.
+		f.rejectsNewBases.Store(true)
+		info, err := f.table.Describe(t.Context())
 		require.NoError(t, err)
-		info, err := f.client.Table(staging.Name).Describe(t.Context())
-		require.NoError(t, errors.Join(err, staging.Discard(t.Context())))
-		owner := string(info.Attributes["owner"])
-		openbug.RequireCorrect(t, owner == "sales", "the restored table has owner=%q, expected %q", owner, "sales")
+		var instants []time.Time
+		for _, owner := range []string{"sales", "billing"} {
+			_, err = metastore.NewStore(f.Metastore).UpdateTable(t.Context(), info.ID, func(table *pb.Table) error {
+				table.Attributes = map[string][]byte{"owner": []byte(owner)}
+				return nil
+			})
+			require.NoError(t, err)
+			instants = append(instants, getInstant())
+		}
+		f.recordFinalization()
+		_, err = pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instants[0])
+		require.ErrorIs(t, err, client.ErrInvalid)
+		require.ErrorContains(t, err, "precedes cluster version 3")
+
+		staging, err := pointintime.StageRows(t.Context(), f.client, tableName, client.Range{}, instants[0])
+		require.NoError(t, err)
+		require.NoError(t, staging.Discard(t.Context()))
+		f.rejectsNewBases.Store(false)
+		f.SetLeader("coordinator-2") // It takes a new base at once.
+		time.Sleep(10 * time.Second)
+		f.requireOwnerAttribute(getInstant(), "billing")
 	})
 }
 
-// setUnrecordedOwner updates the table's record as a leader of release 0.4.0 does, without an
-// entry in AttributeChanges or a new base: it sets rejectsNewBases. It returns an instant after the update.
-func (f *fixture) setUnrecordedOwner(owner string) time.Time {
-	f.rejectsNewBases.Store(true)
-	info, err := f.table.Describe(f.t.Context())
-	require.NoError(f.t, err)
-	_, err = metastore.NewStore(f.Metastore).UpdateTable(f.t.Context(), info.ID, func(table *pb.Table) error {
-		table.Attributes = map[string][]byte{"owner": []byte(owner)}
-		return nil
+func TestBaseOfClusterVersion3OutlastsTheNextFinalization(t *testing.T) {
+	runClusterAtVersion(t, clusterversion.V3, time.Hour, func(_ *testing.T, f *fixture) {
+		f.setOwnerAttribute("billing")
+		time.Sleep(5 * time.Second)
+		instant := getInstant()
+		f.FinalizeUpgrade()
+		f.requireOwnerAttribute(instant, "billing")
 	})
-	require.NoError(f.t, err)
-	return getInstant()
 }
 
 // setOwnerAttributes returns an instant after each alteration, once the leader has deleted the excess bases.

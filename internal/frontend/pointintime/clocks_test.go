@@ -3,7 +3,6 @@ package pointintime_test
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,9 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 // stepClusterTime returns when the servers have followed the step.
@@ -118,22 +115,6 @@ func TestRestoreToAnInstantAppliesTheTargetsTTLSinceThen(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, result.ExpiredCellCount)
 		require.Empty(t, f.scanRows("new", client.Range{}))
-		require.NoError(t, staging.Discard(t.Context()))
-	})
-}
-
-func TestRestoreUnderARaisedTTLIsRefusedBeforeTheFinalization(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, Cluster: memcluster.Start(t, memcluster.Options{ServerCount: 3, ClusterVersion: clusterversion.V2})}
-		f.client = f.OpenClient()
-		f.table = f.client.Table(tableName)
-		require.NoError(t, f.client.CreateTable(t.Context(), client.TableSpec{Name: tableName, Families: []client.Family{{Name: family}}, ChangeRetention: time.Hour}))
-		instant, expected := f.raiseTTLAfterInstant()
-		staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant)
-		require.NoError(t, err)
-		_, err = staging.RestoreTable(t.Context(), f.table, client.RestoreOptions{Keys: &client.Range{}})
-		require.ErrorContains(t, err, "upgrade finalize")
-		require.Equal(t, expected, f.scanRows(tableName, client.Range{}))
 		require.NoError(t, staging.Discard(t.Context()))
 	})
 }

@@ -13,61 +13,74 @@ import (
 // In a hold of expiry, each region's TTL clock stops at a time of its own. Only a base that was
 // cut during the hold has those times.
 
-// loadLocalHold sets localHoldTime. Another cluster's TTL clocks have not stopped with those of this one.
-func (s *Staging) loadLocalHold(ctx context.Context) error {
-	if !s.times.IsLocal {
-		return nil
+// estimateExpiryTime returns the source's TTL clock at the instant, or zero if each region keeps that of its base.
+func (s *Staging) estimateExpiryTime(ctx context.Context) (int64, error) {
+	if _, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant); isHeld {
+		return 0, nil
+	} else if !s.times.IsLocal { // Another cluster's TTL clocks have not stopped with those of this one.
+		return s.times.Instant, nil
 	}
+	// A segment that was written without a leader does not show the current hold.
 	now, err := consumer.GetClusterTime(ctx, s.cluster, "")
 	hold, _ := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
-	s.localHoldTime = hold.Start
-	return err
+	return min(s.times.Instant, cmp.Or(hold.Start, s.times.Instant)), err
 }
 
-// estimateExpiryTime returns the source's TTL clock at a changeTime for which nothing records it. The
-// changes and segments of releases up to 0.4.0 show no hold, and neither do segments that were written without a leader.
-func (s *Staging) estimateExpiryTime(changeTime int64) int64 {
-	if hold, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, changeTime); isHeld && hold.Contains(s.times.BaseTime) {
-		return 0 // Each region keeps the TTL clock of its base.
-	}
-	return min(changeTime, cmp.Or(s.localHoldTime, changeTime))
-}
-
-// findHoldAfterBase returns the hold that contains the instant but not the base, if a family has a TTL.
-func (s *Staging) findHoldAfterBase() (_ client.TimeRange, isFound bool) {
+// isExpiryUnknown reports whether the clone may have cells that had expired at the instant.
+// isTTLRaised is set if the target retains cells for longer than the source did.
+func (s *Staging) isExpiryUnknown(isTTLRaised bool) bool {
 	hold, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
-	return hold, isHeld && !hold.Contains(s.times.BaseTime) && s.hasTTL()
+	if isHeld && hold.Contains(s.times.BaseTime) {
+		// A base without a recorded hold may be from an earlier one whose clocks were ahead. The target's TTL then expires its cells.
+		return s.hasTTL() && s.times.MayLackHolds && isTTLRaised
+	}
+	return s.hasTTL() && (isHeld || s.times.MayLackHolds)
+}
+
+// acceptUnknownExpiry reports whether the caller accepts cells that may have expired, and notifies it.
+func (s *Staging) acceptUnknownExpiry() bool {
+	if s.OnUnknownExpiry != nil {
+		s.OnUnknownExpiry()
+	}
+	return s.OnUnknownExpiry != nil
 }
 
 // checkUnknownExpiry refuses a restore whose rows depend on a TTL clock that the base lacks.
-// isTTLRaised is set if the target retains cells for longer than the source did.
 func (s *Staging) checkUnknownExpiry(ctx context.Context, isTTLRaised bool) error {
-	hold, isFound := s.findHoldAfterBase()
-	if !isFound {
+	if !s.isExpiryUnknown(isTTLRaised) {
 		return nil
 	}
 	now, err := consumer.GetClusterTime(ctx, s.cluster, s.Name)
 	if _, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds); err != nil || !isHeld && !isTTLRaised {
 		return err // The target expires every cell that was due at the instant.
 	}
-	if err := s.requireHeldExpiry("expiry was held at that time"); err != nil {
+	key, err := s.findOverdueRow(ctx, s.times.Instant)
+	if key == nil || s.acceptUnknownExpiry() {
 		return err
 	}
-	key, err := s.findOverdueRow(ctx)
-	if err != nil || key == nil {
-		return err
+	const remedy = "restore this time with its own TTLs into a cluster that does not hold expiry, or a backup's latest state with --no-ttl --accept-expired-cells"
+	if s.times.MayLackHolds {
+		return fmt.Errorf("%w: the snapshot or backup before that time may be of a release up to 0.4.0, which recorded no hold of expiry, "+
+			"so it is unknown whether a cell of row %.64q had expired; restore a snapshot or backup itself; or %s", ErrNotCovered, key, remedy)
 	}
-	if s.OnUnknownExpiry != nil {
-		s.OnUnknownExpiry()
-		return nil
-	}
+	hold, _ := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
 	return fmt.Errorf("%w: expiry was held at that time, and no earlier snapshot or backup records whether a cell of row %.64q had expired before the hold; "+
-		"choose a time before %s, from the first snapshot or backup after that time on, or after `regiondb clock confirm`; "+
-		"or restore this time with its own TTLs into a cluster that does not hold expiry, or a backup's latest state with --no-ttl --accept-expired-cells", ErrNotCovered, key, consumer.FormatTime(hold.Start))
+		"choose a time before %s, from the first snapshot or backup after that time on, or after `regiondb clock confirm`; or %s", ErrNotCovered, key, consumer.FormatTime(hold.Start), remedy)
 }
 
-// findOverdueRow returns the key of a staged row with a cell whose TTL had ended at the instant, or nil.
-func (s *Staging) findOverdueRow(ctx context.Context) ([]byte, error) {
+// checkUnrecordedRaise refuses a raise of a TTL at raiseTime whose TTL clock is unknown, if a cell depends on that.
+func (s *Staging) checkUnrecordedRaise(ctx context.Context, raiseTime int64) error {
+	key, err := s.findOverdueRow(ctx, raiseTime)
+	if key == nil || s.acceptUnknownExpiry() {
+		return err
+	}
+	return fmt.Errorf("%w: a TTL was raised at %s without a record of whether expiry was held, as by release 0.4.0, so it is unknown whether a cell of row %.64q had expired; "+
+		"choose a time before that, or from the next snapshot or backup on; or restore a backup's latest state with --no-ttl --accept-expired-cells",
+		ErrNotCovered, consumer.FormatTime(raiseTime), key)
+}
+
+// findOverdueRow returns the key of a staged row with a cell whose TTL had ended at expiryTime, or nil.
+func (s *Staging) findOverdueRow(ctx context.Context, expiryTime int64) ([]byte, error) {
 	for _, family := range s.families {
 		if family.TTL == 0 {
 			continue
@@ -79,7 +92,7 @@ func (s *Staging) findOverdueRow(ctx context.Context) ([]byte, error) {
 			}
 			for index, cell := range staged.Cells {
 				newerIndex := index - family.MinVersions
-				if newerIndex >= 0 && staged.Cells[newerIndex].GetColumn().Compare(cell.GetColumn()) == 0 && cell.Timestamp <= s.times.Instant-family.TTL.Microseconds() {
+				if newerIndex >= 0 && staged.Cells[newerIndex].GetColumn().Compare(cell.GetColumn()) == 0 && cell.Timestamp <= expiryTime-family.TTL.Microseconds() {
 					return slices.Clone(staged.Key), nil
 				}
 			}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
@@ -34,7 +33,7 @@ func (f *fixture) holdExpiry(runDuringOutage func()) {
 
 // restoreRows returns the rows of a new table that is restored to instant.
 func (f *fixture) restoreRows(instant time.Time, options client.RestoreOptions) ([]string, error) {
-	staging, err := pointintime.Stage(f.t.Context(), f.client, tableName, client.Range{}, instant)
+	staging, err := pointintime.StageRows(f.t.Context(), f.client, tableName, client.Range{}, instant)
 	require.NoError(f.t, err)
 	defer func() { require.NoError(f.t, staging.Discard(f.t.Context())) }()
 	targetName := "from-" + staging.Name
@@ -84,6 +83,7 @@ func TestSnapshotOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire(t
 		f.holdExpiry(func() {})
 		require.NoError(t, f.table.CreateSnapshot(t.Context(), "held"))
 		f.omitsHoldTime.Store(false)
+		f.recordFinalization()
 		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
 		actual, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
@@ -99,69 +99,68 @@ func TestSnapshotOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire(t
 	})
 }
 
-func TestInstantInAHoldThatAnEarlierReleaseEndedHasItsCells(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestInstantInAHoldThatAnEarlierReleaseEndedIsRefusedIfACellWasDue(t *testing.T) {
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 5 * time.Minute}}}))
+		f.putRow("unexpired", "v")
+		instantWithoutDueCell, expected := getInstant(), f.scanRows(tableName, client.Range{})
 		f.putExpiringRows()
 		f.holdExpiry(func() {})
-		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		instant := getInstant().Add(holdClockOffset)
 		require.NoError(t, f.client.ConfirmTime(t.Context()))
 		// A leader of release 0.4.0 does not store this record.
 		_, err := f.Metastore.Txn(t.Context(), &metastore.Txn{Deletes: []string{"cluster/expiry-holds"}})
 		require.NoError(t, err)
-		actual, err := f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: true})
+		f.recordFinalization()
+		_, err = f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: true})
+		require.ErrorIs(t, err, pointintime.ErrNotCovered)
+		require.ErrorContains(t, err, "recorded no hold of expiry")
+
+		actual, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
-		openbug.RequireCorrect(t, len(actual) == len(expected), "the restore has %d rows, expected %d", len(actual), len(expected))
+		require.Empty(t, actual)
+		actual, err = f.restoreRows(instantWithoutDueCell, client.RestoreOptions{ShouldRemoveTTL: true})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	})
 }
 
-// restoreUnrecordedRaise replays a raised TTL at instant onto the snapshot "base" of baseTime, and restores
-// the result without a TTL. A server of release 0.4.0 records no TTL clock with a change of families.
-func restoreUnrecordedRaise(t *testing.T, f *fixture, baseTime, instant int64) (rowCount int, _ error) {
-	now, err := consumer.GetClusterTime(t.Context(), f.client, "")
-	require.NoError(t, err)
-	raise := client.Change{Kind: client.ChangeFamilies, Time: instant, Families: []client.Family{{Name: family, TTL: 6 * time.Minute}}}
-	times := pointintime.ReplayTimes{BaseTime: baseTime, Instant: instant, ExpiryHolds: now.ExpiryHolds, IsLocal: true}
-	staging, err := pointintime.Replay(t.Context(), f.client, "base", client.Range{}, times,
+// restoreUnrecordedRaise replays a raised TTL at times.Instant onto the snapshot "base".
+// A server of release 0.4.0 records no TTL clock with a change of families.
+func (f *fixture) restoreUnrecordedRaise(times pointintime.ReplayTimes) (rowCount int, _ error) {
+	raise := client.Change{Kind: client.ChangeFamilies, Time: times.Instant, Families: []client.Family{{Name: family}}}
+	staging, err := pointintime.Replay(f.t.Context(), f.client, "base", client.Range{}, times,
 		func(yield func([]client.Change, error) bool) { yield([]client.Change{raise}, nil) })
 	if err != nil {
 		return 0, err
 	}
-	defer func() { require.NoError(t, staging.Discard(t.Context())) }()
-	if _, err = staging.RestoreTable(t.Context(), f.client.Table("raised"), client.RestoreOptions{ShouldRemoveTTL: true}); err != nil {
-		return 0, err
-	}
-	return len(f.scanRows("raised", client.Range{})), nil
+	defer func() { require.NoError(f.t, staging.Discard(f.t.Context())) }()
+	return len(f.scanRows(staging.Name, client.Range{})), nil
 }
 
-func TestRaiseByAnEarlierReleaseInAnEndedHoldExpiresNoCell(t *testing.T) {
+func TestRaiseByAnEarlierReleaseIsRefusedIfACellWasDue(t *testing.T) {
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 		f.putExpiringRows()
-		f.holdExpiry(func() {})
 		require.NoError(t, f.table.CreateSnapshot(t.Context(), "base"))
-		instant, expected := getInstant().Add(holdClockOffset).UnixMicro(), f.scanRows(tableName, client.Range{})
+		baseTime, baseRowCount := getInstant().UnixMicro(), len(f.scanRows(tableName, client.Range{}))
+		f.holdExpiry(func() {})
+		times := pointintime.ReplayTimes{BaseTime: baseTime, Instant: getInstant().Add(holdClockOffset).UnixMicro(), MayLackHolds: true, IsLocal: true}
 		require.NoError(t, f.client.ConfirmTime(t.Context()))
-		rowCount, err := restoreUnrecordedRaise(t, f, instant, instant)
+		_, err := f.restoreUnrecordedRaise(times)
+		require.ErrorIs(t, err, pointintime.ErrNotCovered)
+		require.ErrorContains(t, err, "a TTL was raised")
+
+		isAccepted := false
+		times.OnUnknownExpiry = func() { isAccepted = true }
+		rowCount, err := f.restoreUnrecordedRaise(times)
 		require.NoError(t, err)
-		require.Equal(t, len(expected), rowCount)
-	})
-}
+		require.Equal(t, baseRowCount, rowCount)
+		require.True(t, isAccepted)
 
-func TestRaiseByAnEarlierReleaseInAHoldAfterTheBaseIsExactOrRefused(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
-		f.putExpiringRows()
-		require.NoError(t, f.table.CreateSnapshot(t.Context(), "base"))
-		baseTime := getInstant().UnixMicro()
-		f.holdExpiry(func() {})
-		instant, expected := getInstant().Add(holdClockOffset).UnixMicro(), f.scanRows(tableName, client.Range{})
-		require.NoError(t, f.client.ConfirmTime(t.Context()))
-		rowCount, err := restoreUnrecordedRaise(t, f, baseTime, instant)
-		if err != nil {
-			require.ErrorIs(t, err, pointintime.ErrNotCovered)
-			return
-		}
-		openbug.RequireCorrect(t, rowCount == len(expected), "the restore has %d rows, expected %d", rowCount, len(expected))
+		times.Instant, times.OnUnknownExpiry = baseTime, nil
+		rowCount, err = f.restoreUnrecordedRaise(times)
+		require.NoError(t, err)
+		require.Equal(t, baseRowCount, rowCount)
 	})
 }
 
@@ -242,13 +241,35 @@ func TestSnapshotOfAnEarlierReleaseThatIsDatedIntoALaterHoldRevivesNoCell(t *tes
 }
 
 func TestInstantAfterASnapshotThatIsDatedIntoALaterHoldHasNoExpiredCell(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 		f.expireRowsBetweenHolds()
-		rows, err := f.restoreRows(getInstant().Add(holdClockOffset), client.RestoreOptions{ShouldRemoveTTL: true})
-		if err != nil {
-			require.ErrorIs(t, err, pointintime.ErrNotCovered)
+		f.recordFinalization()
+		instant := getInstant().Add(holdClockOffset)
+		_, err := f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: true})
+		require.ErrorIs(t, err, pointintime.ErrNotCovered)
+		require.ErrorContains(t, err, "recorded no hold of expiry")
+		rows, err := f.restoreRows(instant, client.RestoreOptions{})
+		require.NoError(t, err)
+		require.Empty(t, rows)
+	})
+}
+
+func TestSnapshotThatIsDatedIntoALaterHoldIsRefusedAfterItsRecordsHaveChanged(t *testing.T) {
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		f.expireRowsBetweenHolds()
+		for _, prefix := range []string{"snapshot/", "snapshot-part/"} { // A new expiry and a repair rewrite them.
+			page, err := f.Metastore.ListPage(t.Context(), &metastore.PageRequest{Prefix: prefix})
+			require.NoError(t, err)
+			require.NotEmpty(t, page.Entries)
+			for _, entry := range page.Entries {
+				_, err = f.Metastore.Txn(t.Context(), &metastore.Txn{Puts: []*metastore.Entry{{Key: entry.Key, Value: entry.Value}}})
+				require.NoError(t, err)
+			}
 		}
-		openbug.RequireCorrect(t, len(rows) == 0, "the restored table has %d rows that had expired before the hold", len(rows))
+		require.ErrorContains(t, f.client.Table("new").RestoreSnapshot(t.Context(), "held"), "clock confirm")
+		require.ErrorContains(t, f.table.RestoreRange(t.Context(), "held", client.Range{}), "clock confirm")
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		require.NoError(t, f.client.Table("new").RestoreSnapshot(t.Context(), "held"))
+		require.Empty(t, f.scanRows("new", client.Range{}))
 	})
 }

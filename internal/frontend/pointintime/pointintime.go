@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -43,14 +44,9 @@ type Staging struct {
 	TimestampMark int64
 	// ChangeCount changes were applied to the snapshot before the instant.
 	ChangeCount int
-	// OnUnknownExpiry, if set, is called instead of the refusal of cells that may have expired before the instant.
+	// OnUnknownExpiry is that of ReplayTimes.
 	OnUnknownExpiry func()
-	// baseResult.HoldsExpiry is unset before cluster version 3. The clone then expires cells by
-	// the current time, and baseResult counts those of the base.
-	baseResult *pb.RestoreResult
-	times      ReplayTimes
-	// localHoldTime is the start of the restoring cluster's current hold of expiry if that is the source, and otherwise zero.
-	localHoldTime int64
+	times           ReplayTimes
 	// No region advances its TTL clock beyond cluster time. isInstantAhead is set if that has stopped it before
 	// the instant, and unreachedRaiseTime, unless zero, is the last raise of a TTL before which it has.
 	isInstantAhead     bool
@@ -96,7 +92,9 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 		if err != nil {
 			return nil, err
 		}
-		times := ReplayTimes{BaseTime: base.Time.UnixMicro(), Instant: instant, AttributeTime: attributeTime, ExpiryHolds: now.ExpiryHolds, IsLocal: true}
+		times := ReplayTimes{
+			BaseTime: base.UnixMicroseconds, Instant: instant, AttributeTime: attributeTime, ExpiryHolds: now.ExpiryHolds, MayLackHolds: !now.FollowsV3(base.Id), IsLocal: true,
+		}
 		staging, err := Replay(ctx, cluster, base.Name, keys, times, readChanges(ctx, cluster, source, base.Name, keys, cursor, instant))
 		if !errors.Is(err, client.ErrNotFound) {
 			return staging, err
@@ -115,19 +113,22 @@ func confirmBase(ctx context.Context, source *client.Table, baseName string, key
 }
 
 // selectBase returns the newest snapshot of source whose keys hold no change after instant.
-func selectBase(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant int64, excludedNames []string) (client.SnapshotInfo, client.ChangeCursor, error) {
+func selectBase(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant int64, excludedNames []string) (*pb.Snapshot, client.ChangeCursor, error) {
 	table := cluster.Table(source)
 	if err := checkRetention(ctx, table, keys, instant); err != nil {
-		return client.SnapshotInfo{}, client.ChangeCursor{}, err
+		return nil, client.ChangeCursor{}, err
 	}
-	snapshots, err := cluster.ListSnapshots(ctx)
+	response, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_ListSnapshots{ListSnapshots: &pb.Empty{}}})
 	if err != nil {
-		return client.SnapshotInfo{}, client.ChangeCursor{}, err
+		return nil, client.ChangeCursor{}, err
 	}
-	snapshots = slices.DeleteFunc(snapshots, func(snapshot client.SnapshotInfo) bool { return slices.Contains(excludedNames, snapshot.Name) })
-	slices.SortFunc(snapshots, func(left, right client.SnapshotInfo) int { return right.Time.Compare(left.Time) })
-	for _, snapshot := range snapshots {
-		if snapshot.Table != source || snapshot.State != "ready" || snapshot.IsTemporary || snapshot.LostFileCount > 0 || snapshot.Time.UnixMicro() > instant {
+	slices.SortFunc(response.Snapshots, func(left, right *pb.SnapshotStatus) int {
+		return cmp.Compare(right.Snapshot.GetUnixMicroseconds(), left.Snapshot.GetUnixMicroseconds())
+	})
+	for _, status := range response.Snapshots {
+		snapshot := status.Snapshot
+		isUsable := snapshot.GetState() == pb.Snapshot_STATE_READY && !snapshot.IsTemporary && status.LostFileCount == 0
+		if !isUsable || snapshot.Table.GetName() != source || snapshot.UnixMicroseconds > instant || slices.Contains(excludedNames, snapshot.Name) {
 			continue
 		}
 		cursor, err := table.GetSnapshotCursor(ctx, snapshot.Name)
@@ -139,7 +140,7 @@ func selectBase(ctx context.Context, cluster *client.Client, source string, keys
 			return snapshot, cursor, err
 		}
 	}
-	return client.SnapshotInfo{}, client.ChangeCursor{}, fmt.Errorf("%w: the table had no change retention then, or no snapshot was complete yet", ErrNotCovered)
+	return nil, client.ChangeCursor{}, fmt.Errorf("%w: the table had no change retention then, or no snapshot was complete yet", ErrNotCovered)
 }
 
 // checkRetention has the owner of the first key judge instant, by cluster time.

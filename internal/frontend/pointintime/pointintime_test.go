@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
@@ -58,11 +59,23 @@ func (f *fixture) interceptTxn(_ context.Context, txn *metastore.Txn, next func(
 	return next()
 }
 
+// recordFinalization rewrites the cluster's id as an increase to cluster version 3 does, so the existing snapshots precede that version.
+func (f *fixture) recordFinalization() {
+	id, err := metastore.GetEntry(f.t.Context(), f.Metastore, "cluster/id")
+	require.NoError(f.t, err)
+	_, err = f.Metastore.Txn(f.t.Context(), &metastore.Txn{Puts: []*metastore.Entry{{Key: id.Key, Value: id.Value}}})
+	require.NoError(f.t, err)
+}
+
 func runCluster(t *testing.T, retention time.Duration, test func(*testing.T, *fixture)) {
+	runClusterAtVersion(t, clusterversion.Latest, retention, test)
+}
+
+func runClusterAtVersion(t *testing.T, version clusterversion.Version, retention time.Duration, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
-		f.Cluster = memcluster.Start(t, memcluster.Options{ServerCount: 4, Interceptor: f.interceptTxn})
+		f.Cluster = memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: version, Interceptor: f.interceptTxn})
 		f.client = f.OpenClient()
 		f.table = f.client.Table(tableName)
 		require.NoError(t, f.client.CreateTable(t.Context(), client.TableSpec{

@@ -20,9 +20,10 @@ const clockAdvanceConcurrency = 8
 
 // reportReader finds all reports of a change of families at the first one, which alters the whole clone.
 type reportReader struct {
-	batches         iter.Seq2[[]client.Change, error]
-	keys            client.Range
-	finalExpiryTime int64
+	batches iter.Seq2[[]client.Change, error]
+	keys    client.Range
+	// unreported has the times for the keys without a report.
+	unreported consumer.FamilyReport
 	// allReports has those of batches. It is nil until the reports of a change span batches.
 	allReports consumer.FamilyReports
 }
@@ -48,16 +49,21 @@ func (r *reportReader) listReports(changes []client.Change) ([]consumer.FamilyRe
 // addUnreportedRanges completes a change that was in progress at the end of a backup's last segment.
 func (r *reportReader) addUnreportedRanges(reports []consumer.FamilyReport) []consumer.FamilyReport {
 	slices.SortFunc(reports, func(left, right consumer.FamilyReport) int { return bytes.Compare(left.Keys.Start, right.Keys.Start) })
+	addRange := func(keys row.Range) {
+		r.unreported.Keys = keys
+		reports = append(reports, r.unreported)
+	}
 	rest := row.Range(r.keys)
 	for _, report := range reports {
 		if bytes.Compare(rest.Start, report.Keys.Start) < 0 {
-			reports = append(reports, consumer.FamilyReport{Keys: row.Range{Start: rest.Start, End: report.Keys.Start}, ExpiryTime: r.finalExpiryTime})
+			addRange(row.Range{Start: rest.Start, End: report.Keys.Start})
 		}
 		if rest.Start = report.Keys.End; len(rest.Start) == 0 || rest.IsEmpty() {
 			return reports
 		}
 	}
-	return append(reports, consumer.FamilyReport{Keys: rest, ExpiryTime: r.finalExpiryTime})
+	addRange(rest)
+	return reports
 }
 
 // expireRanges advances the TTL clock of each report's keys. It first repeats the source's splits since the base.
@@ -71,11 +77,11 @@ func (s *Staging) expireRanges(ctx context.Context, reports []consumer.FamilyRep
 	for _, region := range regions {
 		isBoundary[string(region.StartKey)] = true
 	}
-	var raiseTime int64
+	var raiseTime, unrecordedTime int64
 	for index := range reports {
 		report := &reports[index]
-		if report.ExpiryTime == report.Time {
-			report.ExpiryTime = s.estimateExpiryTime(report.Time)
+		if !report.HasExpiryTime {
+			unrecordedTime, report.ExpiryTime = max(unrecordedTime, report.Time), 0
 		}
 		raiseTime = max(raiseTime, report.ExpiryTime)
 		// The rows outside s.Keys are not restored, so its bounds need no split.
@@ -94,6 +100,11 @@ func (s *Staging) expireRanges(ctx context.Context, reports []consumer.FamilyRep
 				return err
 			}
 			isBoundary[string(key)] = true
+		}
+	}
+	if unrecordedTime != 0 {
+		if err := s.checkUnrecordedRaise(ctx, unrecordedTime); err != nil {
+			return err
 		}
 	}
 	if isAhead, err := s.waitForClusterTime(ctx, raiseTime); err != nil {

@@ -8,7 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 func TestReplayRaisesATTLAtEachRegionsTime(t *testing.T) {
@@ -22,10 +26,13 @@ func TestReplayRaisesATTLAtEachRegionsTime(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		lateTime := getInstant().UnixMicro()
 		newReport := func(startKey, endKey string, changeTime int64) client.Change {
-			return client.Change{
-				Kind: client.ChangeFamilies, Keys: client.Range{Start: []byte(startKey), End: []byte(endKey)}, Time: changeTime,
-				Families: []client.Family{{Name: family, TTL: time.Hour}}, SchemaVersion: 9,
-			}
+			next := &pb.Schema{Version: 9, Families: []*pb.Family{{Name: family, MaxVersions: 1, TtlMicroseconds: time.Hour.Microseconds()}}}
+			body, err := change.EncodeFamilies(row.Range{Start: []byte(startKey), End: []byte(endKey)}, next, next, changeTime)
+			require.NoError(t, err)
+			entry := change.Entry{Position: change.Position{Time: changeTime}, Kind: change.KindFamilies, Body: body}
+			decoded, err := extension.DecodeChanges(entry.Append(nil))
+			require.NoError(t, err)
+			return decoded[0]
 		}
 		// The base has a region boundary only at row3.
 		reports := []client.Change{newReport("", "row2", earlyTime), newReport("row5", "", earlyTime), newReport("row2", "row5", lateTime)}

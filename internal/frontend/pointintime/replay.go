@@ -26,6 +26,11 @@ type ReplayTimes struct {
 	AttributeTime int64
 	// ExpiryHolds are those of consumer.ClusterTime.
 	ExpiryHolds []client.TimeRange
+	// MayLackHolds is set unless the base and the changes are known to be from cluster version 3 or later.
+	// Release 0.4.0 recorded no hold, neither in ExpiryHolds nor in a base.
+	MayLackHolds bool
+	// OnUnknownExpiry, if set, is called instead of the refusal of cells that may have expired before the instant.
+	OnUnknownExpiry func()
 	// IsLocal is set if the source is the restoring cluster.
 	IsLocal bool
 	// IsLatest is set if Instant is a watermark, which stays ahead of the source's time after a backward step.
@@ -35,7 +40,7 @@ type ReplayTimes struct {
 // Replay stages a snapshot with the changes of keys that follow it. batches may be iterated a
 // second time during the first.
 func Replay(ctx context.Context, cluster *client.Client, baseName string, keys client.Range, times ReplayTimes, batches iter.Seq2[[]client.Change, error]) (*Staging, error) {
-	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, times: times, cluster: cluster}
+	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, OnUnknownExpiry: times.OnUnknownExpiry, times: times, cluster: cluster}
 	staging.stopRenewals = clock.StartRepeating(ctx, renewalInterval, func(ctx context.Context) {
 		// If the table expires, its next use fails.
 		_, _ = extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: staging.Name, Operation: &pb.AdminRequest_RenewTable{RenewTable: &pb.Empty{}}})
@@ -48,7 +53,7 @@ func Replay(ctx context.Context, cluster *client.Client, baseName string, keys c
 
 func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.Seq2[[]client.Change, error]) error {
 	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true, HoldsExpiry: true, AttributeTime: s.times.AttributeTime}
-	response, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
+	_, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
 	if err != nil {
 		return fmt.Errorf("clone snapshot %q: %w", baseName, err)
 	}
@@ -57,15 +62,12 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 	if err != nil {
 		return err
 	}
-	s.baseResult, s.families = response.RestoreResult, info.Families
-	if err := s.loadLocalHold(ctx); err != nil {
+	s.families = info.Families
+	expiryTime, err := s.estimateExpiryTime(ctx)
+	if err != nil {
 		return err
 	}
-	expiryTime := s.estimateExpiryTime(s.times.Instant)
-	if _, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant); isHeld {
-		expiryTime = 0 // Each region keeps the TTL clock of its base.
-	}
-	reports := &reportReader{batches: batches, keys: s.Keys, finalExpiryTime: expiryTime}
+	reports := &reportReader{batches: batches, keys: s.Keys, unreported: consumer.FamilyReport{Time: s.times.Instant, ExpiryTime: expiryTime, HasExpiryTime: !s.times.MayLackHolds}}
 	for changes, err := range batches {
 		if err != nil {
 			return err
@@ -84,7 +86,10 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 			return err
 		}
 	}
-	if err := s.advanceClocks(ctx, s.TimestampMark, expiryTime); err != nil {
+	if s.times.MayLackHolds {
+		expiryTime = 0 // The instant may be in a hold, so checkUnknownExpiry needs the cells that were due.
+	}
+	if err := consumer.AdvanceClocks(ctx, s.cluster, s.Name, &pb.ClockAdvance{MinTimestamp: s.TimestampMark, MinExpiryTime: expiryTime}); err != nil {
 		return err
 	}
 	return clone.CreateSnapshot(ctx, s.Name)
@@ -108,10 +113,7 @@ func (s *Staging) applyChanges(ctx context.Context, changes []client.Change, rep
 		if err := clone.ApplyChanges(ctx, changes[start:index]); err != nil {
 			return err
 		}
-		if family, isRaised := consumer.FindRaisedTTL(s.families, next.Families); isRaised {
-			if err := s.requireHeldExpiry(fmt.Sprintf("the TTL of family %q was raised at %s", family.Name, consumer.FormatTime(next.Time))); err != nil {
-				return err
-			}
+		if _, isRaised := consumer.FindRaisedTTL(s.families, next.Families); isRaised {
 			expiries, err := reports.listReports(changes[index:])
 			if err == nil {
 				err = s.expireRanges(ctx, expiries)
@@ -144,34 +146,16 @@ func (s *Staging) checkLateClock(ctx context.Context, isTTLRaised bool) error {
 	sourceTime := s.unreachedRaiseTime
 	// The source's own time is behind its watermark only after a backward step. It then expires cells by that time too.
 	if sourceTime == 0 && s.isInstantAhead && (isTTLRaised || !s.times.IsLatest || !s.times.IsLocal) {
-		if key, err := s.findOverdueRow(ctx); key == nil {
+		if key, err := s.findOverdueRow(ctx, s.times.Instant); key == nil {
 			return err
 		}
 		sourceTime = s.times.Instant
 	}
-	if sourceTime == 0 {
-		return nil
-	} else if s.OnUnknownExpiry != nil {
-		s.OnUnknownExpiry()
+	if sourceTime == 0 || s.acceptUnknownExpiry() {
 		return nil
 	}
 	return fmt.Errorf("%w: cluster time has not reached %s, so the table could have cells that had expired by then; "+
 		"correct the clocks, repeat this after that time, or restore a backup's latest state with --no-ttl --accept-expired-cells", ErrNotCovered, consumer.FormatTime(sourceTime))
-}
-
-func (s *Staging) advanceClocks(ctx context.Context, timestamp, expiryTime int64) error {
-	if !s.baseResult.GetHoldsExpiry() {
-		expiryTime = 0
-	}
-	return consumer.AdvanceClocks(ctx, s.cluster, s.Name, &pb.ClockAdvance{MinTimestamp: timestamp, MinExpiryTime: expiryTime})
-}
-
-// requireHeldExpiry refuses a restore that needs, for the given reason, the cells that have expired since the instant.
-func (s *Staging) requireHeldExpiry(reason string) error {
-	if s.baseResult.GetHoldsExpiry() {
-		return nil
-	}
-	return fmt.Errorf("%w: %s, and only cluster version 3 replays changes without expiring cells by the current time; run `regiondb upgrade finalize` first", ErrNotCovered, reason)
 }
 
 // CheckTarget refuses a restore into target that would lack cells of the instant.
@@ -188,12 +172,7 @@ func (s *Staging) CheckTarget(ctx context.Context, target *client.Table, options
 			families = append(families, client.Family{Name: family.Name})
 		}
 	}
-	family, isRaised := consumer.FindRaisedTTL(s.families, families)
-	if isRaised {
-		if err := s.requireHeldExpiry(fmt.Sprintf("the restored table retains the cells of family %q for longer than its TTL of %v at that time", family.Name, family.TTL)); err != nil {
-			return err
-		}
-	}
+	_, isRaised := consumer.FindRaisedTTL(s.families, families)
 	if err := s.checkLateClock(ctx, isRaised); err != nil {
 		return err
 	}
@@ -207,10 +186,7 @@ func (s *Staging) RestoreTable(ctx context.Context, target *client.Table, option
 	}
 	options.Snapshot = s.Name
 	result, err := target.Restore(ctx, options)
-	if !s.baseResult.GetHoldsExpiry() && s.hasTTL() {
-		result.ExpiredCellCount, result.IsCountPartial = result.ExpiredCellCount+s.baseResult.GetExpiredCellCount(), true
-	}
-	if _, isUnknown := s.findHoldAfterBase(); isUnknown && result.ExpiredCellCount > 0 { // Some may have expired before the instant.
+	if s.isExpiryUnknown(false) && result.ExpiredCellCount > 0 { // Some may have expired before the instant.
 		result.ExpiredCellCount, result.IsCountPartial = 0, true
 	}
 	return result, err

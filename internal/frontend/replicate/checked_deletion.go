@@ -11,12 +11,11 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 )
 
-// From cluster version 3, a range deletion in the feed has the result that the source's deletion
-// protection had or would have had. A protected copy follows one that passed, and refuses one that
-// failed. It completes an incomplete check with its own rows at the time of the deletion.
+// A range deletion in the feed has the result that the source's deletion protection had or would have had.
+// A protected copy follows one that passed, and refuses one that failed or has no result.
+// It completes an incomplete check with its own rows at the time of the deletion.
 
 // maxTimeInversion bounds by how much a write's change time can precede that of an earlier write
 // of another region, except around a backward step of cluster time.
@@ -26,26 +25,25 @@ func getCheckResult(next *client.Change) change.CheckResult {
 	return extension.GetDeletionCheck(next).Result
 }
 
-func isCheckedDeletion(next client.Change) bool { return getCheckResult(&next) != change.CheckAbsent }
+func isRangeDeletion(next client.Change) bool { return next.Kind == client.ChangeDeleteRange }
 
 func isPassedDeletion(next client.Change) bool { return getCheckResult(&next) == change.CheckPassed }
 
-func isFailedDeletion(next client.Change) bool { return getCheckResult(&next) == change.CheckFailed }
-
 // findRefusedDeletion returns zero unless round may have parts of a call that a protected copy refuses, or
-// can check only at a barrier after passedBarrier. It then returns the least time of that call and those parts.
-func (w *copyWriter) findRefusedDeletion(ctx context.Context, round *client.ChangeBatch, passedBarrier int64) (firstTime int64, _ error) {
-	if !slices.ContainsFunc(round.Changes, isCheckedDeletion) {
-		return 0, nil
+// can check only at a barrier after passedBarrier. It then returns the least time of that call and those parts,
+// and the result of its check.
+func (w *copyWriter) findRefusedDeletion(ctx context.Context, round *client.ChangeBatch, passedBarrier int64) (firstTime int64, result change.CheckResult, _ error) {
+	if !slices.ContainsFunc(round.Changes, isRangeDeletion) {
+		return 0, 0, nil
 	}
 	if isProtected, err := hasProtection(ctx, w.table); !isProtected {
-		return 0, err
+		return 0, 0, err
 	}
 	// Only the first part of a DeleteRange has the check of the whole call. It was acknowledged before the others began.
 	w.lookahead.addRound(round)
 	for batch, err := range w.source.ReadChanges(ctx, w.lookahead.cursor, client.ChangeOptions{IgnoresRetention: true}) {
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		w.lookahead.addBatch(batch)
 	}
@@ -53,13 +51,13 @@ func (w *copyWriter) findRefusedDeletion(ctx context.Context, round *client.Chan
 	var now *consumer.ClusterTime
 	for _, first := range w.lookahead.deletions {
 		check := extension.GetDeletionCheck(&first)
-		if check.Result < change.CheckIncomplete {
+		if check.Result == change.CheckPassed {
 			continue
 		}
 		if now == nil {
 			loaded, err := consumer.GetClusterTime(ctx, w.sourceCluster, w.tableName)
 			if err != nil {
-				return 0, err
+				return 0, 0, err
 			}
 			now = &loaded
 		}
@@ -70,14 +68,14 @@ func (w *copyWriter) findRefusedDeletion(ctx context.Context, round *client.Chan
 		if check.Result == change.CheckIncomplete && partTime <= passedBarrier {
 			first.Keys = client.Range(check.Keys)
 			if barrier, err := w.findBarrier(ctx, []client.Change{first}); err != nil {
-				return 0, err
+				return 0, 0, err
 			} else if barrier == 0 {
 				continue
 			}
 		}
-		firstTime = partTime
+		firstTime, result = partTime, check.Result
 	}
-	return firstTime, nil
+	return firstTime, result, nil
 }
 
 // findFirstPartTime returns the least time of first and the deletions that are first or
@@ -102,10 +100,6 @@ func findFirstPartTime(first client.Change, deletions []client.Change, clockStep
 // writeRangeChanges applies changes of key ranges in order. A deletion that has passed the source's check
 // can cover every row of the copy, whose regions are at different times. It then deletes one row by itself.
 func (w *copyWriter) writeRangeChanges(ctx context.Context, changes []client.Change) error {
-	changes, err := w.removeUnsupportedChecks(ctx, changes)
-	if err != nil {
-		return err
-	}
 	for {
 		index := slices.IndexFunc(changes, isPassedDeletion)
 		if index < 0 {
@@ -127,21 +121,4 @@ func (w *copyWriter) writeRangeChanges(ctx context.Context, changes []client.Cha
 		}
 		changes = changes[index+1:]
 	}
-}
-
-// removeUnsupportedChecks removes the failed checks, which ApplyChanges relays to the copy's own feed, before cluster version 3.
-func (w *copyWriter) removeUnsupportedChecks(ctx context.Context, changes []client.Change) ([]client.Change, error) {
-	if !slices.ContainsFunc(changes, isFailedDeletion) {
-		return changes, nil
-	}
-	if status, err := w.store.cluster.GetStatus(ctx); err != nil || clusterversion.Version(status.ClusterVersion) >= clusterversion.V3 {
-		return changes, err
-	}
-	changes = slices.Clone(changes)
-	for index, next := range changes {
-		if isFailedDeletion(next) {
-			changes[index] = client.Change{Kind: client.ChangeDeleteRange, Keys: next.Keys}
-		}
-	}
-	return changes, nil
 }

@@ -88,7 +88,7 @@ func TestRaisedTTLRevivesNoCellInACopyWithAnEarlierTTLClock(t *testing.T) {
 }
 
 func TestProtectedCopyCatchesUpAfterABackwardStep(t *testing.T) {
-	runEachSourceVersion(t, func(f *fixture) {
+	runSites(t, func(f *fixture) {
 		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
 		f.protectCopy()
 		f.startProcess()

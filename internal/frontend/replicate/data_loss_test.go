@@ -37,7 +37,7 @@ func (f *fixture) recoverWithoutTwoServers() {
 }
 
 func TestProtectedCopyPassesADeletionInTheUnconfirmedTimesOfAnotherRegion(t *testing.T) {
-	runEachSourceVersion(t, func(f *fixture) {
+	runSites(t, func(f *fixture) {
 		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
 		f.protectCopy()
 		f.putRow(f.source.table, "8", "day 2")
@@ -52,7 +52,7 @@ func TestProtectedCopyPassesADeletionInTheUnconfirmedTimesOfAnotherRegion(t *tes
 }
 
 func TestProtectedCopyStillRefusesADeletionOfEveryRowBeforeADeclaration(t *testing.T) {
-	runEachSourceVersion(t, func(f *fixture) {
+	runSites(t, func(f *fixture) {
 		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
 		f.protectCopy()
 		f.deleteRow("0")

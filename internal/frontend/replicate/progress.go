@@ -15,8 +15,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // ProgressTableName is the destination's table with one row for each copy.
@@ -44,25 +42,6 @@ type progress struct {
 	// TimestampMark is the consumer.RaiseTimestampMark of all rounds, the pending one included.
 	// It is nil if a release up to 0.4.0 has stored the progress.
 	TimestampMark *int64 `json:"timestamp_mark,omitempty"`
-	// ClockSteps are those of the feed that Applied has not passed.
-	ClockSteps []client.TimeRange `json:"clock_steps,omitempty"`
-}
-
-func (p *progress) addClockSteps(steps []client.TimeRange) {
-	watermark := p.Applied.GetWatermark()
-	p.ClockSteps = slices.DeleteFunc(consumer.UniteTimeRanges(append(p.ClockSteps, steps...)), func(step client.TimeRange) bool { return step.End <= watermark })
-}
-
-// getCompleteTime returns a cluster time of the source up to which every write is applied. After
-// a backward step, a write has a change time above the watermark although its cluster time is below.
-func (p *progress) getCompleteTime() int64 {
-	completeTime := p.Applied.GetWatermark()
-	for _, step := range slices.Backward(p.ClockSteps) {
-		if completeTime < step.End {
-			completeTime = min(completeTime, step.Start-pb.TimeStepTolerance.Microseconds())
-		}
-	}
-	return completeTime
 }
 
 // getTimestampMark returns the clock that the copy needs before it accepts other writes.
@@ -94,12 +73,11 @@ func (p *progress) listPartialKeys() (partial []client.Range) {
 	return partial
 }
 
-// encodeProgress compresses large JSON, in which each region boundary occurs four times. It also
-// compresses ReplacedRanges, because releases up to 0.4.0 must fail rather than ignore them.
+// encodeProgress compresses large JSON, in which each region boundary occurs four times.
 func encodeProgress(stored progress) ([]byte, error) {
 	const maxPlainBytes, windowBytes = 1 << 20, 128 << 20
 	encoded, err := json.Marshal(stored)
-	if err != nil || len(encoded) <= maxPlainBytes && len(stored.ReplacedRanges) == 0 {
+	if err != nil || len(encoded) <= maxPlainBytes {
 		return encoded, err
 	}
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(min(max(1<<bits.Len(uint(len(encoded))), zstd.MinWindowSize), windowBytes)))
@@ -124,8 +102,6 @@ type progressStore struct {
 	key     []byte
 	// version is that of the last load or store.
 	version []byte
-	// loadedStoreTime is the getStoreTime of the last load.
-	loadedStoreTime int64
 }
 
 func newProgressStore(cluster *client.Client, tableName string, followerID uint64) *progressStore {
@@ -149,7 +125,6 @@ func (s *progressStore) loadProgress(ctx context.Context) (loaded progress, _ er
 	if err := decodeProgress(stored.GetValue(progressFamily, progressQualifier), &loaded); err != nil {
 		return loaded, fmt.Errorf("row %q of table %q is missing or damaged (%w): %w", s.key, ProgressTableName, err, client.ErrDiscontinuity)
 	}
-	s.loadedStoreTime = stored.Cells[0].Timestamp
 	return loaded, nil
 }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -20,9 +22,9 @@ import (
 func (w *copyWriter) findBarrier(ctx context.Context, changes []client.Change) (barrier int64, _ error) {
 	var deleted []client.Range
 	barrier = math.MaxInt64
-	for _, change := range changes {
-		if change.Kind == client.ChangeDeleteRange {
-			deleted, barrier = append(deleted, change.Keys), min(barrier, change.Time)
+	for _, next := range changes {
+		if isRangeDeletion(next) {
+			deleted, barrier = append(deleted, next.Keys), min(barrier, next.Time)
 		}
 	}
 	if len(deleted) == 0 {
@@ -48,58 +50,51 @@ func (w *copyWriter) findBarrier(ctx context.Context, changes []client.Change) (
 	}
 }
 
-// applyChangesOfOtherRows replaces the barrier after a backward step, when change times do not order
-// the writes of different regions. If the source's own protection has checked each deletion, it makes
-// all rows but the copy's first one current, up to the next change of families.
-func (w *copyWriter) applyChangesOfOtherRows(ctx context.Context) error {
-	if isProtected, err := hasProtection(ctx, w.source); !isProtected {
-		return err
+// checkProtection returns a barrier after passedBarrier that round must wait for, or zero if round may be applied.
+func (w *copyWriter) checkProtection(ctx context.Context, round *client.ChangeBatch, passedBarrier int64) (barrier int64, _ error) {
+	if err := w.checkSourceCopy(ctx); err != nil {
+		return 0, err
 	}
-	key, err := w.findFirstKey(ctx, client.Range{})
-	if key == nil {
-		return err
+	barrier, result, err := w.findRefusedDeletion(ctx, round, passedBarrier)
+	switch {
+	case barrier > passedBarrier || err != nil:
+		return barrier, err
+	case barrier != 0 && result == change.CheckAbsent:
+		return 0, w.newRefusal(fmt.Sprintf("the source has not recorded whether the range deletion at %s covered every row", consumer.FormatTime(barrier)))
+	case barrier != 0:
+		return 0, w.newRefusal(fmt.Sprintf("the range deletions or restores from %s cover every row", consumer.FormatTime(barrier)))
 	}
-	start, firstRow := w.progress.Applied, newKeyRange(key, key)
-	replaceFirstRow := func(cursor client.ChangeCursor, positions []client.ChangePosition) client.ChangeCursor {
-		cursor.Positions = slices.Concat(cursor.Clip(client.Range{End: key}).Positions, positions, cursor.Clip(client.Range{Start: firstRow.End}).Positions)
-		return cursor
+	if barrier, err = w.findBarrier(ctx, round.Changes); barrier <= passedBarrier {
+		barrier = 0
 	}
-	var held []client.Change
-	for batch, err := range w.source.ReadChanges(ctx, replaceFirstRow(start, nil), client.ChangeOptions{}) {
-		if err != nil || dividesFamilyChange(batch.Changes) {
-			return err
-		}
-		batch.Cursor = replaceFirstRow(batch.Cursor, start.Clip(firstRow).Positions)
-		batch, held = selectRound(held, batch)
-		if barrier, err := w.findRefusedDeletion(ctx, batch, 0); barrier != 0 || err != nil {
-			return err
-		}
-		if err := w.applyRound(ctx, batch); err != nil {
-			return err
-		}
-	}
-	return nil
+	return barrier, err
 }
 
-// checkReplacement refuses a round at its barrier if it replaces every row of the copy, unless the
-// source's own protection has let that pass, as it does a clock repair. No server sees such a range.
-func (w *copyWriter) checkReplacement(ctx context.Context, round *client.ChangeBatch) error {
-	if plan := planRound(nil, slices.DeleteFunc(slices.Clone(round.Changes), isPassedDeletion), round.Cursor, false); len(plan.replacedKeys)+len(plan.unfinished) == 0 {
+// checkSourceCopy refuses a protected copy of an unprotected copy, whose feed has a restore of every row as writes of single rows.
+func (w *copyWriter) checkSourceCopy(ctx context.Context) error {
+	if !w.isSourceCopy {
 		return nil
 	}
-	if isProtected, err := hasProtection(ctx, w.source); isProtected || err != nil {
+	source, err := w.source.Describe(ctx)
+	if err != nil || !source.IsFollower || len(source.Attributes[row.ProtectionAttribute]) > 0 {
 		return err
 	}
-	return fmt.Errorf("the copy has deletion_protection, which refuses a key range that covers every row; remove it with: regiondb table alter %s --deletion-protection=false: %w",
-		w.tableName, client.ErrInvalid)
+	if isProtected, err := hasProtection(ctx, w.table); !isProtected {
+		return err
+	}
+	return w.newRefusal("the source is itself a copy, and until you protect it too, it passes on a restore of every row")
+}
+
+func (w *copyWriter) newRefusal(cause string) error {
+	return fmt.Errorf("%s, which the copy's deletion_protection refuses; remove it with: regiondb table alter %s --deletion-protection=false: %w", cause, w.tableName, client.ErrInvalid)
 }
 
 // dividesFamilyChange reports whether changes have a change of families for only some keys.
 func dividesFamilyChange(changes []client.Change) bool {
 	var reported []row.Range
-	for _, change := range changes {
-		if change.Kind == client.ChangeFamilies {
-			reported = append(reported, row.Range(change.Keys))
+	for _, next := range changes {
+		if next.Kind == client.ChangeFamilies {
+			reported = append(reported, row.Range(next.Keys))
 		}
 	}
 	return len(reported) > 0 && !row.IsPartition(reported)

@@ -3,7 +3,6 @@ package replicate
 import (
 	"fmt"
 	"iter"
-	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -12,19 +11,9 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
-
-// runEachSourceVersion runs check with a feed that has no change.DeletionCheck, and with one that has.
-func runEachSourceVersion(t *testing.T, check func(*fixture)) {
-	t.Parallel()
-	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.Latest} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runSitesWithSourceVersion(t, version, check) })
-	}
-}
 
 func (f *fixture) protectCopy() {
 	require.NoError(f, f.runOnce())
@@ -38,7 +27,7 @@ func (f *fixture) deleteRow(key string) {
 }
 
 func TestProtectedCopyAcceptsDeletionsThatLeftTheSourceARow(t *testing.T) {
-	runEachSourceVersion(t, func(f *fixture) {
+	runSites(t, func(f *fixture) {
 		f.protectCopy()
 		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "c"}}}))
 		for range 4 { // The other row then arrives in a later batch than the deletion.
@@ -62,7 +51,7 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowOfTheSource(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runEachSourceVersion(t, func(f *fixture) {
+			runSites(t, func(f *fixture) {
 				require.NoError(f, f.source.table.CreateSnapshot(f.Context(), "snapshot"))
 				f.putRow(f.source.table, "0", "second")
 				f.protectCopy()
@@ -133,27 +122,11 @@ func (f *fixture) requireRefusal(expected []client.Row) {
 	f.requireEqualTables()
 }
 
-// deleteEachRegion logs, at cluster version 2, the same changes as one DeleteRange whose regions each delay it by interval.
-func (f *fixture) deleteEachRegion(interval time.Duration) {
-	f.deleteRange("", "3")
-	time.Sleep(interval)
-	f.deleteRange("3", "6")
-	time.Sleep(interval)
-	f.deleteRange("6", "")
-}
-
 func TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions(t *testing.T) {
 	for name, removeRows := range map[string]func(*fixture){
 		"deletion":         func(f *fixture) { f.deleteRange("", "") },
 		"bounded deletion": func(f *fixture) { f.deleteRange("0", "8") },
-		"slow deletion": func(f *fixture) {
-			status, err := f.source.client.GetStatus(f.Context())
-			if require.NoError(f, err); clusterversion.Version(status.ClusterVersion) == clusterversion.V2 {
-				f.deleteEachRegion(8 * time.Second)
-			} else {
-				f.deleteWithDelayedRegion("", "", "7", 16*time.Second)
-			}
-		},
+		"slow deletion":    func(f *fixture) { f.deleteWithDelayedRegion("", "", "7", 16*time.Second) },
 		"deletion and merge": func(f *fixture) {
 			f.deleteRange("", "")
 			require.NoError(f, f.source.table.MergeRegion(f.Context(), []byte("4")))
@@ -164,7 +137,7 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions(t *testing.T) {
 	} {
 		for _, isFollowing := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " isFollowing=", isFollowing), func(t *testing.T) {
-				runEachSourceVersion(t, func(f *fixture) {
+				runSites(t, func(f *fixture) {
 					expected := f.fillProtectedCopy()
 					var result <-chan error
 					if isFollowing {
@@ -186,7 +159,7 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions(t *testing.T) {
 }
 
 func TestProtectedCopyAcceptsADeletionOfWholeRegionsThatLeftARow(t *testing.T) {
-	runEachSourceVersion(t, func(f *fixture) {
+	runSites(t, func(f *fixture) {
 		f.fillProtectedCopy()
 		f.deleteRange("", "6")
 		require.NoError(f, f.runOnce())
@@ -200,7 +173,7 @@ func TestProtectedCopyAcceptsADeletionOfWholeRegionsThatLeftARow(t *testing.T) {
 }
 
 func TestRepeatedDeletionsOfARegionDelayAProtectedCopyForABoundedTime(t *testing.T) {
-	runEachSourceVersion(t, func(f *fixture) {
+	runSites(t, func(f *fixture) {
 		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
 		f.protectCopy()
 		f.startProcess()
@@ -217,27 +190,6 @@ func TestRepeatedDeletionsOfARegionDelayAProtectedCopyForABoundedTime(t *testing
 				require.NoError(f, err)
 				require.NotEmpty(f, copied.Cells, "the copy lacks marker %d after %v", expectedIndex, maxLagIntervalCount*interval)
 			}
-		}
-	})
-}
-
-func TestProtectedCopyReadsLaterChangesOnceForSeveralRounds(t *testing.T) {
-	runSitesWithSourceVersion(t, clusterversion.V2, func(f *fixture) {
-		f.fillProtectedCopy()
-		writer := f.acquireWriter()
-		f.deleteRange("", "3")
-		round := &client.ChangeBatch{}
-		for batch, err := range f.source.table.ReadChanges(f.Context(), writer.progress.Applied, client.ChangeOptions{}) {
-			require.NoError(f, err)
-			round.Changes, round.Cursor = append(round.Changes, batch.Changes...), batch.Cursor
-		}
-		f.deleteRange("3", "")
-		for range 2 {
-			firstTime, err := writer.findCoveringDeletion(f.Context(), round)
-			require.NoError(f, err)
-			require.Equal(f, round.Changes[0].Time, firstTime)
-			// A further read of the feed fails.
-			require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Duration)}))
 		}
 	})
 }
@@ -266,7 +218,7 @@ func TestProtectedCopyRefusesASlowIngestionThatDeletesEveryRow(t *testing.T) {
 				runSites(t, func(f *fixture) {
 					require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
 					expected := f.fillProtectedCopy()
-					f.replaceRange(bounds[0], bounds[1], 2*maxPartInterval, keys...)
+					f.replaceRange(bounds[0], bounds[1], 20*time.Second, keys...)
 					f.requireRefusal(expected)
 				})
 			})
@@ -452,56 +404,66 @@ func (f *fixture) startChainedCopy() (*fixture, []client.Row) {
 	return chained, f.scanRows(chained.destination.table)
 }
 
-func TestProtectedCopyOfAnUnprotectedCopyRefusesADelayedDeletionOfEveryRow(t *testing.T) {
-	runSites(t, func(f *fixture) {
-		chained, expected := f.startChainedCopy()
-		writer := f.acquireWriter()
-		f.deleteRange("", "")
-		chained.runWithDelayedRegion("7", 20*time.Second, func() {
-			f.copyDeletions(writer, client.Range{End: []byte("6")})
-			f.copyDeletions(writer, client.Range{Start: []byte("6")})
+func (f *fixture) setCopyProtection(value []byte) {
+	require.NoError(f, f.destination.table.Alter(f.Context(), client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: value}}))
+}
+
+func TestProtectedCopyOfAnUnprotectedCopyIsRefused(t *testing.T) {
+	for _, isFollowing := range []bool{false, true} {
+		t.Run(fmt.Sprint("isFollowing=", isFollowing), func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				chained, expected := f.startChainedCopy()
+				if isFollowing {
+					f.setCopyProtection([]byte("true"))
+					result := chained.startProcess()
+					time.Sleep(3 * time.Second)
+					require.Empty(f, result)
+					f.setCopyProtection(nil)
+					defer func() { require.ErrorContains(f, <-result, "the source is itself a copy") }()
+				}
+				require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
+				require.NoError(f, f.runOnce())
+				time.Sleep(3 * time.Second)
+				require.ErrorContains(f, chained.runOnce(), "the source is itself a copy")
+				chained.requireRefusal(expected)
+			})
 		})
-		chained.requireRefusal(expected)
-	})
-}
-
-func TestProtectedCopyOfAnUnprotectedCopyRefusesLaterPartsThatPrecedeTheFirst(t *testing.T) {
-	runSites(t, func(f *fixture) {
-		chained, expected := f.startChainedCopy()
-		writer := f.acquireWriter()
-		f.deleteRange("", "")
-		f.copyDeletions(writer, client.Range{Start: []byte("3")})
-		time.Sleep(5 * time.Second)
-		f.copyDeletions(writer, client.Range{End: []byte("3")})
-		chained.requireRefusal(expected)
-	})
-}
-
-func (f *fixture) copyDeletions(writer *copyWriter, keys client.Range) {
-	for batch, err := range f.source.table.ReadChanges(f.Context(), writer.progress.Applied.Clip(keys), client.ChangeOptions{}) {
-		require.NoError(f, err)
-		require.NoError(f, writer.writeRangeChanges(f.Context(), batch.Changes))
 	}
 }
 
-func TestCopyAtClusterVersion2ReceivesNoDeletionCheck(t *testing.T) {
+func TestProtectedCopyOfAProtectedCopyFollowsADeletion(t *testing.T) {
 	runSites(t, func(f *fixture) {
-		f.destination = startSite(f.T, memcluster.Options{ClusterVersion: clusterversion.V2})
-		f.startChainedCopy()
-		f.deleteRange("", "")
+		chained, _ := f.startChainedCopy()
+		f.setCopyProtection([]byte("true"))
+		f.deleteRange("", "6")
 		require.NoError(f, f.runOnce())
-		f.requireEqualTables()
+		require.NoError(f, chained.runOnce())
+		chained.requireEqualTables()
 	})
 }
 
-func TestProtectedCopyOfAnUnprotectedCopyRefusesARestoreOfEveryRow(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestProtectedCopyRefusesADeletionThatItsSourceAppliedAsAnUnprotectedCopy(t *testing.T) {
 	runSites(t, func(f *fixture) {
 		chained, expected := f.startChainedCopy()
-		require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
+		f.deleteRange("", "")
 		require.NoError(f, f.runOnce())
-		err := chained.runOnce()
-		openbug.RequireCorrect(f.T, reflect.DeepEqual(expected, f.scanRows(chained.destination.table)), "the restore has replaced rows of the protected copy; err=%v", err)
+		f.setCopyProtection([]byte("true"))
+		require.ErrorContains(f, chained.runOnce(), "has not recorded")
+		chained.requireRefusal(expected)
+	})
+}
+
+func TestProtectedCopyRefusesASlowIngestionThatDeletesSeveralRanges(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		expected := f.fillProtectedCopy()
+		require.NoError(f, f.source.table.Ingest(f.Context(), client.SortedRun{
+			DeletedRanges: []client.Range{{End: []byte("2")}, {Start: []byte("4")}},
+			Rows:          func([]byte) iter.Seq2[*client.Mutation, error] { return func(func(*client.Mutation, error) bool) {} },
+			OnCommit:      func([]byte, int) { time.Sleep(20 * time.Second) },
+		}))
+		require.ErrorContains(f, f.runOnce(), "has not recorded")
+		f.requireRefusal(expected)
 	})
 }
 

@@ -42,6 +42,7 @@ type replicator struct {
 	Options
 	source, destination *client.Client
 	tableName           string
+	isSourceCopy        bool
 	// ownTokens are the writer token that the process found first, and those that it has drawn.
 	ownTokens map[uint64]bool
 	// copyStartTime is the destination's cluster time when the process first found no copy, or zero.
@@ -52,14 +53,15 @@ type replicator struct {
 // ctx ends or no retry can help.
 func Run(ctx context.Context, source, destination *client.Client, tableName string, options Options) error {
 	// A wrong address fails here, where a later outage is waited for.
-	if _, err := source.Table(tableName).Describe(ctx); err != nil {
+	sourceInfo, err := source.Table(tableName).Describe(ctx)
+	if err != nil {
 		return fmt.Errorf("source cluster: %w", err)
 	}
 	if _, err := destination.ListTables(ctx); err != nil {
 		return fmt.Errorf("destination cluster: %w", err)
 	}
-	r := &replicator{Options: options, source: source, destination: destination, tableName: tableName, ownTokens: map[uint64]bool{}}
-	err := r.Monitor.RetryTransient(ctx, func() error {
+	r := &replicator{Options: options, source: source, destination: destination, tableName: tableName, isSourceCopy: sourceInfo.IsFollower, ownTokens: map[uint64]bool{}}
+	err = r.Monitor.RetryTransient(ctx, func() error {
 		writer, err := r.acquireCopy(ctx)
 		if err != nil {
 			return err
@@ -120,7 +122,7 @@ func (r *replicator) acquireCopy(ctx context.Context) (*copyWriter, error) {
 	}
 	writer := &copyWriter{
 		source: extension.WithRaisedUntil(r.source.Table(r.tableName)), table: extension.WithWriterToken(table, newToken),
-		tableName: r.tableName, sourceCluster: r.source, store: store, logger: r.Monitor.Logger, sourceClock: sourceClock{writerToken: newToken},
+		tableName: r.tableName, sourceCluster: r.source, store: store, logger: r.Monitor.Logger, sourceClock: sourceClock{writerToken: newToken}, isSourceCopy: r.isSourceCopy,
 	}
 	writer.progress, err = writer.store.loadProgress(ctx)
 	writer.progress.CreatorStartTime = r.copyStartTime
@@ -138,8 +140,8 @@ func wrapConflict(err, kind error) error {
 func drawNonzero() uint64 { return rand.Uint64() | 1 }
 
 // replaceToken promotes the table if newToken is zero.
-func replaceToken(ctx context.Context, cluster *client.Client, tableName string, token, newToken uint64, families ...*pb.Family) error {
-	alter := &pb.AlterTable{WriterToken: token, NewWriterToken: &newToken, SetFamilies: families}
+func replaceToken(ctx context.Context, cluster *client.Client, tableName string, token, newToken uint64) error {
+	alter := &pb.AlterTable{WriterToken: token, NewWriterToken: &newToken}
 	_, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 	return err
 }
@@ -183,12 +185,6 @@ var errFamiliesAtBarrier = errors.New("a change of families is in progress at th
 func (r *replicator) applyRounds(ctx context.Context, writer *copyWriter, options client.ChangeOptions, passedBarrier int64) error {
 	for {
 		barrier, err := r.applyRoundsToBarrier(ctx, writer, options, passedBarrier)
-		if errors.Is(err, errBacklog) {
-			if err = r.applyBacklog(ctx, writer, passedBarrier); err == nil || errors.Is(err, errFamiliesAtBarrier) {
-				options.IgnoresRetention = true // as for a feed that falls behind
-				continue
-			}
-		}
 		if barrier == 0 || err != nil {
 			return err
 		}
@@ -197,32 +193,12 @@ func (r *replicator) applyRounds(ctx context.Context, writer *copyWriter, option
 			if err = r.applyRounds(ctx, writer, client.ChangeOptions{Until: barrier - 1}, passedBarrier); err == nil {
 				err = r.applyRounds(ctx, writer, client.ChangeOptions{Until: barrier}, barrier)
 			}
-		} else if err == nil {
-			err = writer.applyChangesOfOtherRows(ctx)
 		}
 		if err != nil && !errors.Is(err, errFamiliesAtBarrier) {
 			return err
 		}
 		passedBarrier = barrier
 	}
-}
-
-// errBacklog ends a feed with Follow after a round that has waited for later deletions. Its next
-// round could wait for a newer deletion, and each has only one page of a region.
-var errBacklog = errors.New("changes before a range deletion are not applied")
-
-// applyBacklog applies the changes up to the lookahead's catchUpTime, for which the wait has passed.
-func (r *replicator) applyBacklog(ctx context.Context, writer *copyWriter, passedBarrier int64) error {
-	now, err := consumer.GetClusterTime(ctx, r.source, "")
-	if err == nil {
-		options := client.ChangeOptions{Until: writer.lookahead.catchUpTime, IgnoresRetention: true}
-		if options.Until > now.UnixMicroseconds { // Idle regions would not reach it, so the feed ends at each region's last change.
-			options.Until = 0
-		}
-		err = r.applyRounds(ctx, writer, options, passedBarrier)
-	}
-	writer.lookahead.catchUpTime = 0
-	return err
 }
 
 // applyRoundsToBarrier returns zero at the end of the feed.
@@ -237,10 +213,6 @@ func (r *replicator) applyRoundsToBarrier(ctx context.Context, writer *copyWrite
 			_ = writer.storeFinalProgress(ctx) // Without it, the next writer repeats the last round.
 			return 0, err
 		}
-		if options.Until != 0 { // The deletions at the barrier may meet where regions have merged since.
-			batch.Cursor = divideCursor(batch.Cursor, writer.progress.Applied)
-		}
-		writer.progress.addClockSteps(batch.ClockSteps)
 		batch, held = selectRound(held, batch)
 		if options.Until != 0 && dividesFamilyChange(batch.Changes) {
 			return 0, errFamiliesAtBarrier
@@ -252,10 +224,6 @@ func (r *replicator) applyRoundsToBarrier(ctx context.Context, writer *copyWrite
 			return 0, err
 		}
 		r.Monitor.SetWatermark(batch.Cursor.GetWatermark())
-		// After a backward step, the change times of different regions show no backlog.
-		if catchUpTime := writer.lookahead.catchUpTime; options.Follow && catchUpTime != 0 && (batch.Cursor.GetWatermark() < catchUpTime || len(writer.progress.ClockSteps) > 0) {
-			return 0, errBacklog
-		}
 	}
 	return 0, nil
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -40,13 +39,9 @@ func startSite(t *testing.T, options memcluster.Options) site {
 }
 
 func runSites(t *testing.T, check func(*fixture)) {
-	runSitesWithSourceVersion(t, clusterversion.Latest, check)
-}
-
-func runSitesWithSourceVersion(t *testing.T, sourceVersion clusterversion.Version, check func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t, startSite(t, memcluster.Options{ClusterVersion: sourceVersion}), startSite(t, memcluster.Options{})}
+		f := &fixture{t, startSite(t, memcluster.Options{}), startSite(t, memcluster.Options{})}
 		require.NoError(t, f.source.client.CreateTable(t.Context(), client.TableSpec{
 			Name: tableName, Families: []client.Family{{Name: "a", MaxVersions: 2}, {Name: "b"}}, SplitKeys: [][]byte{[]byte("3"), []byte("6")}, ChangeRetention: time.Minute,
 		}))
@@ -320,7 +315,6 @@ func TestReplicationFailsOutsideTheRetention(t *testing.T) {
 func TestUnsuitableClustersAreRefused(t *testing.T) {
 	runSites(t, func(f *fixture) {
 		require.ErrorIs(t, Run(f.Context(), f.source.client, f.source.client, tableName, newOptions(true)), client.ErrAlreadyExists)
-		require.ErrorContains(t, Run(f.Context(), f.source.client, startSite(f.T, memcluster.Options{ClusterVersion: clusterversion.V1}).client, tableName, newOptions(true)), "upgrade finalize")
 		require.NoError(t, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Duration)}))
 		require.ErrorContains(t, f.runOnce(), "--change-retention")
 	})

@@ -21,6 +21,8 @@ type copyWriter struct {
 	store         *progressStore
 	logger        *slog.Logger
 	sourceClock   sourceClock
+	// isSourceCopy is set if the source was itself a copy when the process began.
+	isSourceCopy bool
 	// progress may be ahead of the stored one: the end of a round is stored with the start of the next.
 	progress  progress
 	lookahead deletionLookahead
@@ -90,7 +92,6 @@ func (w *copyWriter) applyPendingRound(ctx context.Context, plan roundPlan) erro
 	}
 	w.progress = progress{
 		Applied: *w.progress.Pending, ReplacedRanges: plan.unfinished, TimestampMark: w.progress.TimestampMark, CreatorStartTime: w.progress.CreatorStartTime,
-		ClockSteps: w.progress.ClockSteps,
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -57,7 +56,7 @@ func (w *copyWriter) writeWideRow(ctx context.Context, change client.Change) err
 	for _, part := range consumer.DivideChange(nil, change) {
 		parts = part.AppendMutations(parts)
 	}
-	err := w.table.Ingest(ctx, client.SortedRun{Rows: func([]byte) iter.Seq2[*client.Mutation, error] {
+	return w.table.Ingest(ctx, client.SortedRun{Rows: func([]byte) iter.Seq2[*client.Mutation, error] {
 		return func(yield func(*client.Mutation, error) bool) {
 			for _, part := range parts {
 				if !yield(part, nil) {
@@ -66,10 +65,6 @@ func (w *copyWriter) writeWideRow(ctx context.Context, change client.Change) err
 			}
 		}
 	}})
-	if errors.Is(err, client.ErrInvalid) {
-		return fmt.Errorf("a row with %d cells exceeds one mutation, and needs servers of release 0.5.0 or later in the destination cluster: %w", len(change.Cells), err)
-	}
-	return err
 }
 
 // listResultingCells returns the cells that change leaves in its row of the copy, which has no other writer.

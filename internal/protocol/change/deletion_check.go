@@ -9,7 +9,7 @@ type CheckResult uint8
 // The results.
 const (
 	// CheckAbsent is that of a write before cluster version 3, of an ingestion with several ranges or
-	// from an earlier client, or of an unprotected copy, unless its source's check has failed.
+	// from an earlier client, or of an unprotected copy.
 	CheckAbsent CheckResult = iota
 	CheckPassed
 	// CheckIncomplete means that the protection would have waited for a region or a concurrent write.
@@ -17,7 +17,7 @@ const (
 	CheckFailed
 )
 
-// DeletionCheck is the optional end of the body of a KindDeleteRange. Releases up to 0.4.0 ignore it.
+// DeletionCheck is the optional end of the body of a KindDeleteRange.
 type DeletionCheck struct {
 	Result CheckResult
 	// Keys is the checked range: that of a whole restore, or of one request of a DeleteRange or an ingestion.

@@ -166,7 +166,7 @@ type DeleteRangeRequest struct {
 	Range  row.Range
 	// WriterToken is zero, or that of a pb.Follower.
 	WriterToken uint64
-	// SourceCheck is that of the deletion in the follower's source. It needs WriterToken and cluster version 3.
+	// SourceCheck follows WriterToken in a request of `regiondb replicate` of release 0.5.0. Servers ignore it.
 	SourceCheck change.DeletionCheck
 }
 

@@ -29,7 +29,7 @@ type FindRowRequest struct {
 	Region   *RegionTarget          `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	StartKey []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey   []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	// Whether to skip the ranges that the server is deleting. Releases up to 0.4.0 skip none.
+	// Whether to skip the ranges that the server is deleting.
 	SkipsPendingDeletions bool `protobuf:"varint,4,opt,name=skips_pending_deletions,json=skipsPendingDeletions,proto3" json:"skips_pending_deletions,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

@@ -151,7 +151,7 @@ type Snapshot struct {
 	// The cluster took it as the base of restores to an instant, and deletes it by itself.
 	IsRestoreBase bool `protobuf:"varint,30,opt,name=is_restore_base,json=isRestoreBase,proto3" json:"is_restore_base,omitempty"`
 	// The recorded start of the hold of expiry during which it was cut, or zero. Releases up to
-	// 0.4.0 neither set nor read it.
+	// 0.4.0 did not set it.
 	HoldTime      int64 `protobuf:"varint,31,opt,name=hold_time,json=holdTime,proto3" json:"hold_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -511,7 +511,7 @@ type RestoreRangeRequest struct {
 	PartId    uint64                 `protobuf:"varint,3,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
 	StartKey  []byte                 `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey    []byte                 `protobuf:"bytes,5,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	// Unless zero, a RestoreReceipt recognizes duplicates, and request_id only gives its start_time.
+	// The RestoreReceipt with this id recognizes duplicates, and request_id only gives its start_time.
 	RestoreId uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// That of the SnapshotResolution.
 	DeletionCheck []byte `protobuf:"bytes,7,opt,name=deletion_check,json=deletionCheck,proto3" json:"deletion_check,omitempty"`
@@ -1101,10 +1101,9 @@ type RestoreSnapshot struct {
 	// Asks for Table.holds_expiry.
 	HoldsExpiry bool `protobuf:"varint,7,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
 	// Unless zero, the created table gets the attributes that the snapshot's table had at this
-	// later cluster time. Releases up to 0.4.0 ignore it.
+	// later cluster time.
 	AttributeTime int64 `protobuf:"varint,8,opt,name=attribute_time,json=attributeTime,proto3" json:"attribute_time,omitempty"`
-	// The created table's attribute of deletion protection, and its grants. Releases up to 0.4.0
-	// ignore both.
+	// The created table's attribute of deletion protection, and its grants.
 	Protection []byte           `protobuf:"bytes,9,opt,name=protection,proto3" json:"protection,omitempty"`
 	Grants     map[string]Right `protobuf:"bytes,10,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=regiondb.v1.Right"`
 	// With holds_expiry: zero, or the start of the freeze of expiry in which the replay ends. It becomes

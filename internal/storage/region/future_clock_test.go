@@ -81,7 +81,7 @@ func TestRangeRestoreRefusesCellsThatAFutureClockWouldExpire(t *testing.T) {
 		snapshot := h.region.GetManifest()
 		h.writeDuringStep(840 * second)
 		restoreRange := func(start string, random uint64) error {
-			_, err := h.region.RestoreRange(h.t.Context(), newRequestID(startTime, random<<32), row.Range{Start: []byte(start)}, snapshot, nil)
+			err := h.restoreRange(h.region, newRequestID(startTime, random<<32), row.Range{Start: []byte(start)}, snapshot)
 			return err
 		}
 		require.ErrorContains(h.t, restoreRange("a", 1), "clock repair")

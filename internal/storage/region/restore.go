@@ -1,9 +1,7 @@
 package region
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -16,40 +14,17 @@ import (
 // Otherwise each restore from a recent snapshot would double a region's files.
 const maxRestoredFileCount = 64
 
-// RestoreRange replaces the part of keys in the region, which must contain keys.Start,
-// by the rows of source. It is an ingestion whose file deletes that range, and whose
-// manifest lists the files of source above it. commit stores that manifest, on the
-// condition that source is still stored.
-//
-// It returns the end of the replaced range. For a duplicate that is the original's end,
-// which may predate a split or merge.
-func (r *Region) RestoreRange(ctx context.Context, id row.RequestID, keys row.Range, source *pb.Manifest, commit ManifestCommitter) (endKey []byte, err error) {
-	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
-		return nil, err
-	}
-	result, err := r.findIngestionResult(id)
-	if errors.Is(err, ErrIngestionAborted) {
-		result, err = r.ingestManifest(ctx, id, keys.Intersect(r.keys), source, change.DeletionCheck{}, linkedFiles{commit: commit})
-	}
-	if err != nil {
-		return nil, err
-	}
-	decoded, err := result.decodeResult()
-	if err != nil || len(decoded.Cells) != 1 {
-		return nil, fmt.Errorf("request id %x was used for another write: %w", id, ErrInvalid)
-	}
-	return bytes.Clone(decoded.Cells[0].Value), nil
-}
-
-func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.Range, source *pb.Manifest, check change.DeletionCheck, linked linkedFiles) (encodedResult, error) {
+// ingestManifest replaces the rows in keys by those of source. It is an ingestion whose file
+// deletes that range, and whose manifest lists the files of source above it.
+func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.Range, source *pb.Manifest, check change.DeletionCheck, linked linkedFiles) error {
 	ingestion, err := r.BeginIngestion(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer ingestion.Release()
 	ingestion.job.deletionCheck = check
 	if family := ingestion.schema.FindRestrictedFamily(source.Schema); family != nil {
-		return nil, fmt.Errorf("region %d lacks the snapshot's family %q, or has lower limits: %w", r.id, family.Name, ErrUnavailable)
+		return fmt.Errorf("region %d lacks the snapshot's family %q, or has lower limits: %w", r.id, family.Name, ErrUnavailable)
 	}
 	source = clipManifest(source, keys)
 	source.Files = slices.DeleteFunc(source.Files, (*pb.FileReference).GetHasOnlyRequests)
@@ -58,7 +33,7 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 		reference.NewestRequestTime = 0
 	}
 	if err := r.checkRestoredExpiry(ctx, source, ingestion.schema, ingestion.beginTime); err != nil {
-		return nil, err
+		return err
 	}
 	linked.references, linked.timestampMark = source.Files, source.TimestampMark
 	hasTooManyFiles := len(source.Files) > 1 && len(r.GetManifest().Files)+len(source.Files) > maxRestoredFileCount
@@ -72,7 +47,7 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 	}
 	if hasOtherLimits || hasLaterExpiry || hasTooManyFiles {
 		if err := rewriteFiles(source); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	// A region that was empty or absent when expiry was held has an older TTL clock than the hold. Its other rows keep that.
@@ -83,11 +58,12 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 		}
 		if expiryTime > ingestion.beginTime.getExpiryTime() {
 			if err := rewriteFiles(&pb.Manifest{Schema: ingestion.schema, Files: linked.references, TimestampMark: expiryTime}); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return ingestion.commitFiles(id, encodeRangeEnd(keys), []row.Range{keys}, linked)
+	_, err = ingestion.commitFiles(id, encodeRangeEnd(keys), []row.Range{keys}, linked)
+	return err
 }
 
 // checkRestoredExpiry refuses a source with cells that exist at cluster time, but not at a TTL clock that is in the future.

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -18,16 +16,17 @@ import (
 )
 
 const (
-	// Manifest.RestoreReceipts has the newest minRestoreReceiptCount receipts, and more up to maxRestoreReceiptBytes.
-	minRestoreReceiptCount = 8
-	maxRestoreReceiptBytes = 16 << 10
-	// summaryRestoreID marks a receipt that replaces earlier ones, and whose keys include theirs.
+	// Manifest.RestoreReceipts has the newest restoreReceiptCount receipts. The leader runs one restore of a table
+	// at a time, so only one that has lost its lock needs another receipt than the last.
+	restoreReceiptCount = 8
+	// summaryRestoreID marks a receipt that replaces the earlier ones. The restores that precede it are refused in its keys.
 	summaryRestoreID = 0
 )
 
-// RestoreRangeOnce is RestoreRange for a restore of any duration. A request id expires, so it
-// records the replaced keys in a receipt. It returns the end of the keys from keys.Start
-// that this call or an earlier one with restoreID has replaced. id has the restore's start time.
+// RestoreRangeOnce replaces the part of keys in the region, which must contain keys.Start, by the rows of
+// source, and records it in a receipt. It returns the end of the keys from keys.Start that this call or an
+// earlier one with restoreID has replaced. id has the restore's start time. commit, unless nil, stores the new
+// manifest on the condition that source is still stored.
 func (r *Region) RestoreRangeOnce(ctx context.Context, restoreID uint64, id row.RequestID, keys row.Range, source *pb.Manifest, check change.DeletionCheck, commit ManifestCommitter) (endKey []byte, _ error) {
 	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
 		return nil, err
@@ -37,10 +36,13 @@ func (r *Region) RestoreRangeOnce(ctx context.Context, restoreID uint64, id row.
 	if isReplaced || err != nil {
 		return bytes.Clone(keys.End), err
 	}
+	if commit == nil {
+		commit = r.commit
+	}
 	receipt.StartKeys, receipt.EndKeys = [][]byte{keys.Start}, [][]byte{keys.End}
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	binary.BigEndian.PutUint64(id[:], uint64(clusterTime))
-	_, err = r.ingestManifest(ctx, id, keys, source, check, linkedFiles{
+	err = r.ingestManifest(ctx, id, keys, source, check, linkedFiles{
 		commit: func(ctx context.Context, manifest *pb.Manifest) error {
 			manifest.RestoreReceipts = uniteRestoreReceipts(manifest.RestoreReceipts, receipt)
 			return commit(ctx, manifest)
@@ -56,11 +58,8 @@ func (r *Region) RestoreRangeOnce(ctx context.Context, restoreID uint64, id row.
 	return bytes.Clone(keys.End), err
 }
 
-// HasRestored reports whether RestoreRangeOnce, or RestoreRange if restoreID is zero, would find a duplicate.
+// HasRestored reports whether RestoreRangeOnce would find a duplicate.
 func (r *Region) HasRestored(restoreID uint64, id row.RequestID, keys row.Range) bool {
-	if restoreID == 0 {
-		return r.FindIngestion(id) == nil
-	}
 	_, isReplaced, err := r.findReplacedKeys(&pb.RestoreReceipt{RestoreId: restoreID, StartTime: id.GetIssueTime()}, keys.Intersect(r.keys))
 	return isReplaced && err == nil
 }
@@ -118,29 +117,12 @@ func uniteRestoreReceipts(left []*pb.RestoreReceipt, right ...*pb.RestoreReceipt
 		}
 		united[index] = combined
 	}
-	byteCount := 0
-	for index, receipt := range slices.Backward(united) {
-		if byteCount += proto.Size(receipt); byteCount > maxRestoreReceiptBytes && len(united)-index > minRestoreReceiptCount {
-			united[index] = summarizeRestoreReceipts(united[:index+1])
-			return united[index:]
+	if lastDroppedIndex := len(united) - restoreReceiptCount - 1; lastDroppedIndex >= 0 {
+		summary := &pb.RestoreReceipt{RestoreId: summaryRestoreID, StartTime: united[lastDroppedIndex].StartTime, StartKeys: [][]byte{nil}, EndKeys: [][]byte{nil}}
+		if united[lastDroppedIndex].RestoreId != summaryRestoreID {
+			summary.StartTime++
 		}
+		united = slices.Replace(united, 0, lastDroppedIndex+1, summary)
 	}
 	return united
-}
-
-// summarizeRestoreReceipts returns a receipt that sorts after each restore of receipts, and spans their keys.
-func summarizeRestoreReceipts(receipts []*pb.RestoreReceipt) *pb.RestoreReceipt {
-	var ranges []row.Range
-	for _, receipt := range receipts {
-		ranges = merge.UniteRanges(ranges, listReplacedRanges(receipt))
-	}
-	last := receipts[len(receipts)-1]
-	summary := &pb.RestoreReceipt{RestoreId: summaryRestoreID, StartTime: last.StartTime}
-	if len(ranges) > 0 {
-		summary.StartKeys, summary.EndKeys = [][]byte{ranges[0].Start}, [][]byte{ranges[len(ranges)-1].End}
-	}
-	if last.RestoreId != summaryRestoreID {
-		summary.StartTime++
-	}
-	return summary
 }

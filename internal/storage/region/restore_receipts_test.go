@@ -1,8 +1,7 @@
 package region_test
 
 import (
-	"context"
-	"strings"
+	"hash/crc32"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,55 +9,37 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
 )
 
-func TestRangeRestoreOutlastsLaterRestoresOfOtherKeys(t *testing.T) {
+// restoreRange replaces keys of target by the rows of source, as a restore of its own for each id.
+func (h *harness) restoreRange(target *regiontest.Region, id row.RequestID, keys row.Range, source *pb.Manifest) error {
+	_, err := target.RestoreRangeOnce(h.t.Context(), uint64(crc32.ChecksumIEEE(id[:]))+1, id, keys, source, change.DeletionCheck{}, nil)
+	return err
+}
+
+func TestRepeatedRangeRestoreIsSkippedOrRefused(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.putRows(0, 24, "restored")
+		const restoreCount, receiptCount = 24, 8
+		h.putRows(0, restoreCount, "restored")
 		h.flushRegion()
 		snapshot := h.region.GetManifest()
 		restoreRow := func(index int) error {
-			keys := row.Range{Start: []byte(formatKey(index)), End: []byte(formatKey(index) + strings.Repeat("\x00", 1000))}
-			_, err := h.region.RestoreRangeOnce(h.t.Context(), uint64(index+1), newRequestID(startTime+int64(index), uint64(index)<<32), keys, snapshot,
-				change.DeletionCheck{}, func(context.Context, *pb.Manifest) error { return nil })
-			return err
+			keys := row.Range{Start: []byte(formatKey(index)), End: []byte(formatKey(index + 1))}
+			return h.restoreRange(h.region, newRequestID(startTime+int64(index), uint64(index)<<32), keys, snapshot)
 		}
-		for index := 1; index < 24; index++ {
+		for index := range restoreCount {
 			require.NoError(h.t, restoreRow(index))
 		}
-		require.Less(h.t, len(h.region.GetManifest().RestoreReceipts), 20)
-		h.putRows(0, 24, "later")
-		require.NoError(h.t, restoreRow(0))
-		require.Equal(h.t, "restored", h.getValues(formatKey(0)))
-		for index := 1; index < 24; index++ {
-			if err := restoreRow(index); err != nil {
+		require.Len(h.t, h.region.GetManifest().RestoreReceipts, receiptCount+1)
+		h.putRows(0, restoreCount, "later")
+		for index := range restoreCount {
+			if err := restoreRow(index); index < restoreCount-receiptCount {
 				require.ErrorContains(h.t, err, "forgotten")
-				require.Less(h.t, index, 10)
+			} else {
+				require.NoError(h.t, err)
 			}
 			require.Equal(h.t, "later", h.getValues(formatKey(index)))
 		}
-	})
-}
-
-func TestRangeRestoreOutlastsLaterRestoresOnBothSidesOfItsKeys(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runWithDefaultRegion(t, func(h *harness) {
-		const restoreCount = 600
-		snapshot := h.region.GetManifest()
-		restoreRow := func(index int, sequence int64) error {
-			keys := row.Range{Start: []byte(formatKey(index)), End: []byte(formatKey(index + 1))}
-			_, err := h.region.RestoreRangeOnce(h.t.Context(), uint64(sequence), newRequestID(startTime+sequence, uint64(sequence)<<32), keys, snapshot,
-				change.DeletionCheck{}, func(context.Context, *pb.Manifest) error { return nil })
-			return err
-		}
-		for index := range restoreCount {
-			require.NoError(h.t, restoreRow(2*index, int64(index+2)))
-			if index%32 == 0 {
-				h.compactRegion()
-			}
-		}
-		err := restoreRow(1, 1)
-		openbug.RequireCorrect(h.t, err == nil, "the first attempt of the earliest restore has failed: %v", err)
 	})
 }

@@ -18,7 +18,7 @@ func TestRepeatedRestoresDoNotMultiplyFiles(t *testing.T) {
 		for round := range uint64(10) {
 			snapshot := h.region.GetManifest()
 			h.putRows(0, 20, "later")
-			_, err := h.region.RestoreRange(h.t.Context(), newRequestID(startTime, round<<32), row.Range{Start: []byte(formatKey(5))}, snapshot, nil)
+			err := h.restoreRange(h.region, newRequestID(startTime, round<<32), row.Range{Start: []byte(formatKey(5))}, snapshot)
 			require.NoError(h.t, err)
 			require.Equal(h.t, "later", h.getValues(formatKey(4)))
 			require.Equal(h.t, "restored", h.getValues(formatKey(5)))
@@ -46,7 +46,7 @@ func TestRestoreUnderHeldExpiryReturnsNoExpiredCell(t *testing.T) {
 		h.clusterClock.IsExpiryHeld.Store(true)
 		h.region = target
 		h.applyOperations("unaffected", setCell("q", "v")) // The TTL clock of target stays at startTime.
-		_, err := target.RestoreRange(h.t.Context(), newRequestID(startTime+90*second, 1), row.Range{End: []byte("s")}, source.GetManifest(), nil)
+		err := h.restoreRange(target, newRequestID(startTime+90*second, 1), row.Range{End: []byte("s")}, source.GetManifest())
 		require.NoError(h.t, err)
 		require.Equal(h.t, []string{"restored", "unaffected"}, listKeys(h.t, target))
 	})
@@ -64,7 +64,7 @@ func TestRestoreUnderHeldExpiryExpiresNoCellOutsideItsRange(t *testing.T) {
 			h.clusterClock.CheckpointTime.Store(startTime + 300*second)
 			h.clock.SetMicroseconds(startTime + day)
 			require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{MaxVersions: 1, TtlMicroseconds: ttl})))
-			_, err := h.region.RestoreRange(h.t.Context(), newRequestID(startTime+day, 1), row.Range{End: []byte("s")}, snapshot, nil)
+			err := h.restoreRange(h.region, newRequestID(startTime+day, 1), row.Range{End: []byte("s")}, snapshot)
 			require.NoError(h.t, err)
 			for _, interrupt := range interruptions[:3] {
 				interrupt(h)

@@ -77,7 +77,7 @@ func TestRangeRestoredFromTheFutureHidesNoWrite(t *testing.T) {
 			h.setRegion(h.CreateRegion(row.Range{}, snapshot.Schema))
 			h.region.SetGranularity(granularity)
 			h.applyOperations("unaffected", setCell("q", "v"))
-			_, err := h.region.RestoreRange(h.t.Context(), newRequestID(startTime+second, 1), row.Range{End: []byte("s")}, snapshot, nil)
+			err := h.restoreRange(h.region, newRequestID(startTime+second, 1), row.Range{End: []byte("s")}, snapshot)
 			require.NoError(h.t, err)
 			require.Equal(h.t, "restored", h.getValues("r"))
 			h.applyOperations("r", setCell("q", "later"))

@@ -175,8 +175,12 @@ func requireChangeSample(f *fixture, sampleDirectory string) {
 	require.Equal(t, listExpectedChanges(1), changes)
 	changes, _ = readSampleChanges(f, history.Cursor)
 	require.Equal(t, listExpectedChanges(cursorRound+1), changes)
+	stageInstant := pointintime.Stage
+	if filepath.Base(sampleDirectory) == "v0.4.0" { // It recorded no change of attributes, so only its rows restore.
+		stageInstant = pointintime.StageRows
+	}
 	for round := 1; round <= changeRoundCount; round++ {
-		staging, err := pointintime.Stage(ctx, f.client, changedTableName, client.Range{}, history.Instants[round])
+		staging, err := stageInstant(ctx, f.client, changedTableName, client.Range{}, history.Instants[round])
 		require.NoError(t, err)
 		requireRowsOfRound(f, staging.Name, round)
 		require.NoError(t, staging.Discard(ctx))

@@ -60,6 +60,16 @@ var consumerMutants = []mutant{
 		"frontend/replicate", "LaterPartsThatArriveBeforeTheFirst",
 	},
 	{
+		"a protected copy refuses a deletion without a recorded check",
+		"frontend/replicate/checked_deletion.go", "check.Result == change.CheckPassed", "check.Result <= change.CheckPassed",
+		"frontend/replicate", "DeletesSeveralRanges",
+	},
+	{
+		"a protected copy refuses an unprotected copy as its source",
+		"frontend/replicate/protection.go", "if !w.isSourceCopy {", "if true {",
+		"frontend/replicate", "OfAnUnprotectedCopyIsRefused",
+	},
+	{
 		"a later part of a deletion can have an earlier time after a backward step",
 		"frontend/replicate/checked_deletion.go", "if first.Time <= step.End {", "if false {",
 		"frontend/replicate", "LaterPartsThatArriveBeforeTheFirst",

@@ -49,6 +49,26 @@ var snapshotMutants = []mutant{
 		"coordinator", "RestoreFailsIfItsSnapshotIsDroppedFirst",
 	},
 	{
+		"the range restores of a table run one at a time",
+		"coordinator/admin_restore_lock.go", "} else if table == nil {", "} else if true {",
+		"coordinator", "RunOneAtATimeAcrossLeaders",
+	},
+	{
+		"a range restore takes no lock that another one renews",
+		"coordinator/admin_restore_lock.go", "if owner.Value == 0 || ", "if true || ",
+		"coordinator", "RunOneAtATimeAcrossLeaders",
+	},
+	{
+		"a replay trusts no hold of expiry for a base before cluster version 3",
+		"frontend/pointintime/pointintime.go", "MayLackHolds: !now.FollowsV3(base.Id)", "MayLackHolds: false",
+		"frontend/pointintime", "EarlierReleaseEnded|DatedIntoALaterHoldHasNoExpiredCell",
+	},
+	{
+		"the revision of cluster version 3 outlasts the next finalization",
+		"cluster/metastore/v3_revision.go", "_, err = SwapRecord(ctx, s.kv, v3RevisionKey, 0, stored)", "",
+		"frontend/pointintime", "OutlastsTheNextFinalization",
+	},
+	{
 		"a retried restore of a snapshot skips the keys that it has replaced",
 		"storage/region/restore_receipts.go", "return keys.Intersect(replaced), true, nil", "return keys, false, nil",
 		"coordinator", "RangeRestoreOutlasts",
