@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // minDividedBytes is the least size whose check is worth two goroutines.
@@ -83,10 +84,10 @@ func (e *Engine) CountExpiredCells(ctx context.Context, source *pb.Manifest, key
 }
 
 // GetHoldTime returns pb.Manifest.HoldTime for a part that is cut now.
-func (e *Engine) GetHoldTime() int64 { return readClock(e.config.Clock).GetHoldTime() }
+func (e *Engine) GetHoldTime() int64 { return regionclock.ReadSource(e.config.Clock).GetHoldTime() }
 
 func (e *Engine) advanceManifestClock(manifest *pb.Manifest, table *pb.Table) error {
-	now := readClock(e.config.Clock)
+	now := regionclock.ReadSource(e.config.Clock)
 	if now.ClusterMicroseconds == 0 {
 		return errNoClusterTime
 	}

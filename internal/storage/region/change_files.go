@@ -76,7 +76,7 @@ func (j *job) writeFamilyChange(previous, next *pb.Schema, expiryTime int64) (*p
 // startChangeLogJob merges the change files of one region, or discards those that no commit has
 // discarded within a base interval of their expiry.
 func (s *scheduler) startChangeLogJob(regions []*Region) {
-	clusterTime, isExpiryHeld := s.engine.config.Clock.ReadTime()
+	clusterTime, isExpiryFrozen := s.engine.config.Clock.ReadTime()
 	for _, r := range regions {
 		set := r.sources.Load()
 		if s.runningCounts[changeLogJob] > 0 || set == nil || set.manifest.ChangeLog == nil || !r.schedule.jobs[changeLogJob].canStart(time.Now()) {
@@ -85,7 +85,7 @@ func (s *scheduler) startChangeLogJob(regions []*Region) {
 		manifest := set.manifest
 		overdueTime := changelog.GetDiscardTime(manifest, clusterTime-manifest.Schema.GetRestoreBaseInterval().Microseconds())
 		inputs := changelog.SelectMergeInputs(manifest, clusterTime)
-		if (inputs != nil || !isExpiryHeld && changelog.HasFileBefore(manifest.ChangeLog, overdueTime)) && r.getBufferState().isWritable {
+		if (inputs != nil || !isExpiryFrozen && changelog.HasFileBefore(manifest.ChangeLog, overdueTime)) && r.getBufferState().isWritable {
 			s.startJob(r, changeLogJob, func() error { return mergeChangeFiles(r, manifest, inputs) })
 		}
 	}

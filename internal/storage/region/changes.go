@@ -37,7 +37,7 @@ func (v *View) ReadChanges(query change.Query, mayBlock bool) (change.Page, erro
 	r.recordClockStep()
 	lastTime := r.changeClock.GetTime()
 	if hasChangeLog(set.manifest) && (clusterTime-lastTime > watermarkInterval.Microseconds() || lastTime < query.Until && query.Until <= clusterTime) {
-		r.logTime(r.getWriteTime())
+		r.logTime(r.clock.GetWriteTime())
 	}
 	view := changelog.View{Keys: r.keys, Manifest: set.manifest, Clock: r.changeClock, SourceClock: r.sourceClock, HasUndecidedTail: r.GetUndecidedLog() != 0}
 	view.Sources = changelog.Sources{Store: r.engine.config.Files, Files: set.manifest.ChangeLog.GetFiles(), Memory: v.Memory, MayBlock: mayBlock}
@@ -56,7 +56,7 @@ func (r *Region) recordClockStep() {
 		return
 	}
 	r.updateClockError()
-	if now := r.getWriteTime(); r.changeClock.IsStepUnrecorded(r.changeClock.GetNextStamp(now.clusterTime)) {
+	if now := r.clock.GetWriteTime(); r.changeClock.IsStepUnrecorded(r.changeClock.GetNextStamp(now.ClusterTime)) {
 		r.logTime(now)
 	}
 }
@@ -67,7 +67,7 @@ func (b *writeBuffer) addChange(applied *record) {
 	entry := change.Entry{Position: change.Position{Time: applied.change.Time}, Kind: change.KindRow, Body: applied.body}
 	if applied.kind == recordDeleteRange {
 		entry.Kind = change.KindDeleteRange
-	} else if regionClock := change.EncodeRegionClock(applied.timestamp, entry.Time); regionClock != nil {
+	} else if regionClock := change.EncodeRegionClock(applied.Timestamp, entry.Time); regionClock != nil {
 		entry.Body = slices.Concat(entry.Body, regionClock)
 	}
 	if applied.kind != recordNoChange {
@@ -122,8 +122,8 @@ func (r *Region) ListUnconfirmedTimes() []row.TimeRange {
 }
 
 // updateChangeLog completes manifest, which committed has derived from r.manifest. It returns
-// the changeHoldDuration of a change that it adds.
-func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdate) (holdDuration time.Duration) {
+// the commitWait of a change that it adds.
+func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdate) (waitDuration time.Duration) {
 	if !hasChangeLog(manifest) {
 		if log := manifest.ChangeLog; log != nil { // A later retention must start above every cursor.
 			manifest.ChangeLog = &pb.ChangeLog{TimeMark: log.TimeMark}
@@ -134,13 +134,13 @@ func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdat
 		manifest.ChangeLog = &pb.ChangeLog{}
 	}
 	log := manifest.ChangeLog
-	clusterTime, isExpiryHeld := r.engine.config.Clock.ReadTime()
+	clusterTime, isExpiryFrozen := r.engine.config.Clock.ReadTime()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch set := r.sources.Load(); {
 	case committed.setsClock:
 		r.updateClockError()
-		holdDuration = r.changeHoldDuration
+		waitDuration = r.commitWait
 		r.changeClock.AddCommittedFile(log, committed.changes, clusterTime)
 		if !hasChangeLog(r.manifest) {
 			log.StartTime = log.TimeMark
@@ -150,9 +150,9 @@ func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdat
 		changelog.ReplaceFiles(log, nil, committed.changes)
 	}
 	changelog.RetainChanges(log, r.manifest.Schema, manifest.Schema, clusterTime)
-	if !isExpiryHeld {
+	if !isExpiryFrozen {
 		changelog.DiscardFiles(log, changelog.GetDiscardTime(manifest, clusterTime))
 	}
 	r.changeClock.StoreInLog(log)
-	return holdDuration
+	return waitDuration
 }

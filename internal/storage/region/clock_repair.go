@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // RepairClock sets a clock that is in the future back to cluster time. It rewrites
@@ -48,9 +49,9 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	}
 	defer set.releaseReference()
 	r.mutex.Lock()
-	now, horizon := r.getWriteTime(), r.requestIDs.Horizon
+	now, horizon := r.clock.GetWriteTime(), r.requestIDs.Horizon
 	r.mutex.Unlock()
-	if !isInFuture(readPoint, now.clusterTime) {
+	if !regionclock.IsInFuture(readPoint, now.ClusterTime) {
 		return nil
 	}
 	rewrite := r.engine.newJob(ctx, r.keys, set.manifest, pb.FilePurpose_FILE_PURPOSE_COMPACTION)
@@ -58,7 +59,7 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	rewrite.isPaced = false
 	// A client that shared the wrong time may have been slightly ahead of the region.
 	rewriter, expiryTime := &timestampRewriter{futureTime: readPoint + pb.MaxClockLead.Microseconds(), now: now}, r.getExpiryTime(set, readPoint)
-	next := &sortedFile{set: set, expiryTime: expiryTime, resetExpiryTime: min(now.clusterTime, expiryTime), rewriter: rewriter}
+	next := &sortedFile{set: set, expiryTime: expiryTime, resetExpiryTime: min(now.ClusterTime, expiryTime), rewriter: rewriter}
 	files, err := rewrite.compactFiles(compaction.SelectAllFiles(set.manifest), horizon, next)
 	if err != nil {
 		return err
@@ -69,13 +70,13 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 		return err
 	}
 	err = r.commitChange(ctx, manifestUpdate{job: rewrite, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
-		manifest.Files, manifest.SchemaChange, manifest.TimestampMark = files, nil, now.clusterTime
+		manifest.Files, manifest.SchemaChange, manifest.TimestampMark = files, nil, now.ClusterTime
 		manifest.ClockRepairMark = max(manifest.ClockRepairMark+1, readPoint)
 	}})
 	if err == nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.minTimestamp, r.clockRepairCount = 0, r.clockRepairCount+1
+		r.clock.FinishRepair()
 		if r.sources.Load() != nil {
 			// An earlier view has a read point in the future, and would see later writes in its memtable.
 			r.replaceSources(r.manifest, r.newWriteBuffer(), nil)
@@ -84,11 +85,11 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	return err
 }
 
-// timestampRewriter moves the timestamps in (now.clusterTime, futureTime] to the
+// timestampRewriter moves the timestamps in (now.ClusterTime, futureTime] to the
 // present. The versions of a column stay distinct and in order.
 type timestampRewriter struct {
 	futureTime int64
-	now        writeTime
+	now        regionclock.WriteTime
 	// column is that of the row's previous cell, and maxTimestamp bounds its next version.
 	column       row.Column
 	maxTimestamp int64
@@ -127,10 +128,10 @@ func (w *timestampRewriter) rewriteCells(source *row.Row) error {
 	for cells.Reset(source); cells.Next(); {
 		cell := cells.Cell
 		if cell.GetColumn().Compare(w.column) != 0 {
-			w.column, w.maxTimestamp = cell.GetColumn(), w.now.clusterTime
+			w.column, w.maxTimestamp = cell.GetColumn(), w.now.ClusterTime
 		}
 		if cell.Timestamp > w.maxTimestamp && cell.Timestamp <= w.futureTime {
-			cell.Timestamp = row.RoundDown(w.maxTimestamp, w.now.granularity)
+			cell.Timestamp = row.RoundDown(w.maxTimestamp, w.now.Granularity)
 		}
 		w.maxTimestamp = min(w.maxTimestamp, cell.Timestamp-1)
 		w.builder.AddCell(&cell)

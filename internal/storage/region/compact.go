@@ -111,7 +111,7 @@ func (c *compactor) replaceFiles(ctx context.Context, selectFiles func(*pb.Manif
 	if err != nil {
 		return err
 	}
-	hasHeldRows := set.manifest.HasHeldRows || hasStoredRows(ctx, set)
+	hasSeenRow := set.manifest.HasHeldRows || hasStoredRows(ctx, set)
 	err = r.commitChange(ctx, manifestUpdate{job: rewrite, update: func(manifest *pb.Manifest) {
 		if isMarkedForErasure(manifest.Files) && !isMarkedForErasure(set.manifest.Files) { // The mark is later than this compaction.
 			for _, reference := range files {
@@ -120,7 +120,7 @@ func (c *compactor) replaceFiles(ctx context.Context, selectFiles func(*pb.Manif
 		}
 		manifest.Files = slices.Replace(manifest.Files, inputs.Start, inputs.End, files...)
 		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)
-		manifest.HasHeldRows = manifest.HasHeldRows || hasHeldRows
+		manifest.HasHeldRows = manifest.HasHeldRows || hasSeenRow
 		clearFinishedSchemaChange(manifest)
 	}})
 	if err != nil {

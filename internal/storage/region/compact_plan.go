@@ -16,7 +16,7 @@ func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
 	r.mutex.Lock()
 	requestFloor := r.requestIDs.GetStorageFloor()
 	r.mutex.Unlock()
-	now := limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load())
+	now := r.durable.GetTime().GetExpiryTime()
 	if index := r.findNewestDamage(manifest, storedfile.DamageUnreadable); index >= 0 {
 		return compaction.SelectPlanAbove(manifest, index, now, requestFloor)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // A copy refuses RepairClock, which would change its source's timestamps. So its regions
@@ -15,11 +16,11 @@ import (
 func (r *Region) needsExpiryReset() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isCopy || !r.manifest.Schema.HasTTL() {
+	if !r.clock.IsCopy() || !r.manifest.Schema.HasTTL() {
 		return false
 	}
-	now := r.getWriteTime()
-	return isInFuture(now.getExpiryTime(), now.clusterTime)
+	now := r.clock.GetWriteTime()
+	return regionclock.IsInFuture(now.GetExpiryTime(), now.ClusterTime)
 }
 
 // startExpiryReset runs also while compaction is paused, because writes wait for it.
@@ -40,21 +41,21 @@ func (r *Region) resetExpiry(ctx context.Context) error {
 	}
 	defer set.releaseReference()
 	r.mutex.Lock()
-	now, horizon := r.getWriteTime(), r.requestIDs.Horizon
+	now, horizon := r.clock.GetWriteTime(), r.requestIDs.Horizon
 	r.mutex.Unlock()
 	expiryTime := r.getExpiryTime(set, readPoint)
-	if !isInFuture(expiryTime, now.clusterTime) {
+	if !regionclock.IsInFuture(expiryTime, now.ClusterTime) {
 		return nil
 	}
 	rewrite := r.engine.newJob(ctx, r.keys, set.manifest, pb.FilePurpose_FILE_PURPOSE_COMPACTION)
 	defer rewrite.releaseFiles()
 	rewrite.isPaced = false
-	files, err := rewrite.compactFiles(compaction.SelectAllFiles(set.manifest), horizon, &sortedFile{set: set, expiryTime: expiryTime, resetExpiryTime: now.clusterTime})
+	files, err := rewrite.compactFiles(compaction.SelectAllFiles(set.manifest), horizon, &sortedFile{set: set, expiryTime: expiryTime, resetExpiryTime: now.ClusterTime})
 	if err != nil {
 		return err
 	}
 	return r.commitChange(ctx, manifestUpdate{job: rewrite, setsClock: true, update: func(manifest *pb.Manifest) {
 		manifest.Files, manifest.SchemaChange = files, nil
-		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, readPoint), now.clusterTime
+		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, readPoint), now.ClusterTime
 	}})
 }

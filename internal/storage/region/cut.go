@@ -51,17 +51,17 @@ func (c *Cut) HoldWrites() {
 	r := c.region
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.writeHold = make(chan struct{})
+	r.writePause = make(chan struct{})
 	if hasChangeLog(r.manifest) {
-		r.appendTimeRecord(r.getWriteTime()) // The read of a deferred write may outlast the hold.
+		r.appendTimeRecord(r.clock.GetWriteTime()) // The read of a deferred write may outlast the pause.
 		c.hasStaleCursor = r.pending.isEmpty()
 	}
 }
 
-// FreezeMemtable separates the logged writes from later ones, and ends the hold.
+// FreezeMemtable separates the logged writes from later ones, and ends the pause.
 func (c *Cut) FreezeMemtable() {
 	c.region.freezeActiveBuffer()
-	c.endWriteHold()
+	c.endWritePause()
 }
 
 // FlushMemtable commits the writes that precede FreezeMemtable.
@@ -77,27 +77,27 @@ func (c *Cut) FlushMemtable(ctx context.Context) error {
 // Release ends the cut at any step. It does nothing on a zero or released Cut.
 func (c *Cut) Release() {
 	if r := c.region; r != nil {
-		c.endWriteHold()
+		c.endWritePause()
 		r.flushLock.releaseLock()
 		r.pauseLock.releaseLock()
 		c.region = nil
 	}
 }
 
-func (c *Cut) endWriteHold() {
+func (c *Cut) endWritePause() {
 	r := c.region
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.writeHold != nil {
-		close(r.writeHold)
-		r.writeHold = nil
+	if r.writePause != nil {
+		close(r.writePause)
+		r.writePause = nil
 	}
 }
 
-// waitForWriteHold releases the mutex until the current hold has ended.
-func (r *Region) waitForWriteHold(held *write) {
-	ended := r.writeHold
-	held.resolution = nil // The row may change before the mutex is taken again.
+// waitForWritePause releases the mutex until the current pause has ended.
+func (r *Region) waitForWritePause(deferred *write) {
+	ended := r.writePause
+	deferred.resolution = nil // The row may change before the mutex is taken again.
 	r.mutex.Unlock()
 	<-ended
 	r.mutex.Lock()

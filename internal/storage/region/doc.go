@@ -5,8 +5,8 @@
 // A write takes the next sequence number and a strictly higher timestamp, is
 // appended to the log and the memtable, and stays pending until the log reports
 // it durable. The read point is the timestamp of the last durable record. It is
-// also the TTL clock, unless that record holds expiry at an earlier time. While the
-// log is stalled, the manifest advances it. So every answer is a function of durable state.
+// also the TTL clock, unless that record freezes expiry at an earlier time (package regionclock). While
+// the log is stalled, the manifest advances it (expiry_advancer.go). So every answer is a function of durable state.
 //
 // A read starts at View.Get or View.Scan in view.go. A write calls, in this order:
 //

@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 const maxDefaultFlushBytes = 64 << 20
@@ -26,7 +27,7 @@ type Config struct {
 	// MemoryBytes bounds the block cache and the accounts of the memoryLedger.
 	MemoryBytes int64
 	Files       storedfile.Store
-	Clock       Clock
+	Clock       regionclock.Source
 	Logger      *slog.Logger
 	// Budget is charged by mutations that read a file or a large row, and the block
 	// cache gives up what requests overdraw. Nil selects one of MemoryBytes.

@@ -47,7 +47,7 @@ func (r *Region) flushBuffers(ctx context.Context, isPaced bool) error {
 }
 
 func (r *Region) newWriteBuffer() *writeBuffer {
-	return &writeBuffer{account: r.bufferAccount, firstPosition: noPosition, lastSequence: r.sequence, lastTimestamp: r.timestamp}
+	return &writeBuffer{account: r.bufferAccount, firstPosition: noPosition, lastSequence: r.sequence, lastTimestamp: r.clock.GetLastTime().Timestamp}
 }
 
 // freezeActiveBuffer does nothing if a flush would not change the manifest.

@@ -45,8 +45,8 @@ func (s *readScratch) omitFilesUpTo(set *sourceSet, timestamp int64) {
 // the ingestion's time. The caller holds the region's mutex.
 func (i *Ingestion) pinFutureCells() error {
 	r := i.region
-	i.maxStoredTimestamp, i.beginReadPoint = r.sources.Load().getMaxCellTimestamp(), r.timestamp
-	if i.maxStoredTimestamp <= i.beginTime.cellTimestamp {
+	i.maxStoredTimestamp, i.beginReadPoint = r.sources.Load().getMaxCellTimestamp(), r.clock.GetLastTime().Timestamp
+	if i.maxStoredTimestamp <= i.beginTime.CellTimestamp {
 		return nil
 	}
 	err := r.engine.CheckPinMemory()
@@ -59,18 +59,18 @@ func (i *Ingestion) pinFutureCells() error {
 // raiseTimestamps returns the operations of mutation, above the future cells of the ingestion's beginning.
 func (i *Ingestion) raiseTimestamps(mutation *row.Mutation) ([]row.Operation, error) {
 	now, engine := i.beginTime, i.region.engine
-	if !resolve.MayFollowFutureVersion(mutation, now.cellTimestamp, i.maxStoredTimestamp) {
+	if !resolve.MayFollowFutureVersion(mutation, now.CellTimestamp, i.maxStoredTimestamp) {
 		return mutation.Operations, nil
 	}
 	scratch := engine.readScratches.Get().(*readScratch)
 	defer engine.releaseReadScratch(scratch)
-	times := resolve.Times{CellTimestamp: now.cellTimestamp, Granularity: now.granularity, ExpiryTime: now.getExpiryTime()}
+	times := resolve.Times{CellTimestamp: now.CellTimestamp, Granularity: now.Granularity, ExpiryTime: now.GetExpiryTime()}
 	return resolve.RaiseServerTimestamps(mutation.Operations, i.schema, times, func(selection *row.Selection) (*row.Row, error) {
 		if i.beginSources == nil || i.isRowDeleted {
 			return &row.Row{}, nil
 		}
 		scratch.prepareQuery(i.beginSources, i.beginReadPoint, times.ExpiryTime, selection, true)
-		scratch.omitFilesUpTo(i.beginSources, now.cellTimestamp)
+		scratch.omitFilesUpTo(i.beginSources, now.CellTimestamp)
 		return scratch.readRow(i.lastKey)
 	})
 }

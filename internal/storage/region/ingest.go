@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 const (
@@ -51,7 +52,7 @@ type Ingestion struct {
 	cancel context.CancelFunc
 	// schema and beginTime are the rules under which the rows are validated and encoded.
 	schema    *pb.Schema
-	beginTime writeTime
+	beginTime regionclock.WriteTime
 	// cellTimestamp is that of the cells that have none of their own.
 	cellTimestamp int64
 	sink          *rowSink
@@ -96,16 +97,16 @@ func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
 func (r *Region) newIngestion() (*Ingestion, *pb.Manifest, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	manifest, now := r.manifest, r.getWriteTime()
+	manifest, now := r.manifest, r.clock.GetWriteTime()
 	switch err := cmp.Or(r.state.checkOwned(), r.writeLoad.checkGrowth()); {
 	case err != nil:
 		return nil, nil, err
 	case len(manifest.Files) >= maxIngestedFileCount:
 		return nil, nil, fmt.Errorf("ingest into region %d: its %d files are waiting for a compaction: %w", r.id, len(manifest.Files), ErrOverloaded)
-	case now.clusterTime == 0:
+	case now.ClusterTime == 0:
 		return nil, nil, fmt.Errorf("ingest into region %d: %w", r.id, errNoClusterTime)
 	}
-	begun := &Ingestion{UploadID: rand.Uint64(), ClockRepairMark: manifest.ClockRepairMark, region: r, schema: manifest.Schema, beginTime: now, cellTimestamp: now.cellTimestamp}
+	begun := &Ingestion{UploadID: rand.Uint64(), ClockRepairMark: manifest.ClockRepairMark, region: r, schema: manifest.Schema, beginTime: now, cellTimestamp: now.CellTimestamp}
 	return begun, manifest, begun.pinFutureCells()
 }
 
@@ -122,10 +123,10 @@ func (i *Ingestion) GetTimestamp() int64 { return i.cellTimestamp }
 // LimitTimestamp lowers GetTimestamp to that of an aborted ingestion of the same rows, so that the
 // writes since its beginning stay newer. age is the time since then. It must precede AddRows.
 func (i *Ingestion) LimitTimestamp(abortedTimestamp int64, age time.Duration) error {
-	abortedTimestamp = row.RoundDown(abortedTimestamp, i.beginTime.granularity)
+	abortedTimestamp = row.RoundDown(abortedTimestamp, i.beginTime.Granularity)
 	// Once cluster time has reached a timestamp that was in the future, the clock no longer shows a repair.
-	clusterTime := i.beginTime.clusterTime
-	if abortedTimestamp > i.cellTimestamp || abortedTimestamp <= clusterTime && isInFuture(abortedTimestamp+age.Microseconds(), clusterTime) {
+	clusterTime := i.beginTime.ClusterTime
+	if abortedTimestamp > i.cellTimestamp || abortedTimestamp <= clusterTime && regionclock.IsInFuture(abortedTimestamp+age.Microseconds(), clusterTime) {
 		return errClockSetBack
 	}
 	i.cellTimestamp = abortedTimestamp
@@ -145,12 +146,12 @@ func (i *Ingestion) CheckClockRepair(abortedMark int64) error {
 // of every later owner are then newer than a repetition of the ingestion, whatever its clock says.
 func (i *Ingestion) PersistTimestamp() error {
 	r, reserved := i.region, i.beginTime
-	reserved.granularity = max(reserved.granularity, microsecondsPerMillisecond)
-	reserved.cellTimestamp = row.RoundDown(i.cellTimestamp, reserved.granularity)
+	reserved.Granularity = max(reserved.Granularity, microsecondsPerMillisecond)
+	reserved.CellTimestamp = row.RoundDown(i.cellTimestamp, reserved.Granularity)
 	i.isTimestampPersistent = true
 	err := r.reserveTimestamp(i.job.ctx, reserved)
 	for isLogged := false; err == nil && !isLogged; {
-		if isLogged, err = r.logTimeFrom(reserved.cellTimestamp + reserved.granularity); err == nil {
+		if isLogged, err = r.logTimeFrom(reserved.CellTimestamp + reserved.Granularity); err == nil {
 			err = r.waitUntilDurable(i.job.ctx)
 		}
 	}
@@ -164,16 +165,16 @@ func (i *Ingestion) PersistTimestamp() error {
 func (r *Region) logTimeFrom(minTimestamp int64) (isLogged bool, _ error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := r.getWriteTime()
-	if now.timestamp < minTimestamp {
+	now := r.clock.GetWriteTime()
+	if now.Timestamp < minTimestamp {
 		return false, errClockSetBack
 	}
-	if r.timestamp < minTimestamp {
+	if r.clock.GetLastTime().Timestamp < minTimestamp {
 		if r.appendTimeRecord(now); r.pending.isEmpty() {
 			return false, errors.New("writes are paused, or the log refuses them")
 		}
 	}
-	return r.timestamp >= minTimestamp, nil
+	return r.clock.GetLastTime().Timestamp >= minTimestamp, nil
 }
 
 // ShouldCommit reports whether more rows risk an abort for lack of memory.
@@ -231,7 +232,7 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	}
 	files = append(files, linked.references...)
 	// The commit fails under any other schema than the ingestion's.
-	changes, err := i.job.writeRowChanges(deletedRanges, files, i.getRetention(), change.EncodeRegionClock(max(i.cellTimestamp, linked.timestampMark), i.beginTime.clusterTime))
+	changes, err := i.job.writeRowChanges(deletedRanges, files, i.getRetention(), change.EncodeRegionClock(max(i.cellTimestamp, linked.timestampMark), i.beginTime.ClusterTime))
 	if err != nil {
 		return nil, err
 	}
@@ -251,11 +252,11 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	if err != nil {
 		return nil, err
 	}
-	now = now.advanceTo(row.RoundUp(linked.timestampMark, now.granularity))
+	now = now.AdvanceTo(row.RoundUp(linked.timestampMark, now.Granularity))
 	receiptTimestamp := i.AdvanceReceiptTimestamp()
 	err = r.commitChange(i.job.ctx, manifestUpdate{job: i.job, changes: changes, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
 		manifest.Files = append(manifest.Files, files...)
-		manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit
+		now.StoreInManifest(manifest)
 		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: receiptTimestamp})
 	}})
 	if errors.Is(err, ErrIngestionAborted) {
@@ -281,15 +282,15 @@ func (i *Ingestion) finishFile(entry dedup.Entry) ([]*pb.FileReference, error) {
 }
 
 func (i *Ingestion) getRetention() merge.Retention {
-	return merge.Retention{Schema: i.schema, Now: i.beginTime.getExpiryTime()}
+	return merge.Retention{Schema: i.schema, Now: i.beginTime.GetExpiryTime()}
 }
 
 // getCommitTime fails if the rules under which the file was written no longer hold.
-func (i *Ingestion) getCommitTime() (writeTime, error) {
+func (i *Ingestion) getCommitTime() (regionclock.WriteTime, error) {
 	r := i.region
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := r.getWriteTime()
+	now := r.clock.GetWriteTime()
 	if r.isDropped {
 		return now, errTableDropped
 	}
@@ -298,11 +299,11 @@ func (i *Ingestion) getCommitTime() (writeTime, error) {
 			return now, fmt.Errorf("%w: %w", err, ErrInvalid)
 		}
 	}
-	isRepaired := now.clockRepairCount != i.beginTime.clockRepairCount
+	isRepaired := now.RepairCount != i.beginTime.RepairCount
 	if i.isTimestampPersistent && isRepaired {
 		return now, errClockSetBack
 	}
-	if r.manifest.Schema.Version != i.schema.Version || now.granularity != i.beginTime.granularity || isRepaired {
+	if r.manifest.Schema.Version != i.schema.Version || now.Granularity != i.beginTime.Granularity || isRepaired {
 		return now, fmt.Errorf("the schema, granularity or clock of region %d was changed: %w", r.id, ErrIngestionAborted)
 	}
 	return now, nil
@@ -321,7 +322,7 @@ func (r *Region) findIngestionResult(id row.RequestID) (encodedResult, error) {
 	if err := r.state.checkOwned(); err != nil {
 		return nil, err
 	}
-	clusterTime := r.getWriteTime().clusterTime
+	clusterTime := r.clock.GetWriteTime().ClusterTime
 	r.requestIDs.FollowTime(clusterTime)
 	if result, isApplied, err := r.requestIDs.FindResult(id, clusterTime); isApplied || err != nil {
 		return result, err

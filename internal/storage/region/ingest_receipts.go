@@ -27,7 +27,7 @@ func (i *Ingestion) AdvanceReceiptTimestamp() int64 {
 	r := i.region
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	i.receiptTimestamp = max(i.receiptTimestamp, i.beginTime.cellTimestamp, r.getWriteTime().timestamp)
+	i.receiptTimestamp = max(i.receiptTimestamp, i.beginTime.CellTimestamp, r.clock.GetWriteTime().Timestamp)
 	if receipts := r.manifest.UploadReceipts; len(receipts) > 0 {
 		i.receiptTimestamp = max(i.receiptTimestamp, receipts[len(receipts)-1].Timestamp+1)
 	}

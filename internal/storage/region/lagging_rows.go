@@ -25,7 +25,7 @@ func (q *pendingQueue) findLaggingRows(expiryTime int64) *laggingRows {
 	for offset := range q.count {
 		if reply := q.getReply(offset); reply.readKey != nil && expiryTime > reply.readExpiryTime {
 			lagging.ranges = append(lagging.ranges, row.Range{Start: reply.readKey, End: row.AppendSuccessor(nil, reply.readKey)})
-			lagging.expiryTime = min(lagging.expiryTime, max(reply.readExpiryTime, limitExpiry(reply.recordTimestamp, reply.expiryLimit)))
+			lagging.expiryTime = min(lagging.expiryTime, max(reply.readExpiryTime, reply.getRecordTime().GetExpiryTime()))
 			lagging.lastTimestamp = reply.recordTimestamp
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // manifestUpdate is one replacement of the manifest and of the sources with it.
@@ -42,7 +43,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	}
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
-	horizon, expiryLimit := r.requestIDs.Horizon, r.durableExpiryLimit.Load()
+	horizon, durable := r.requestIDs.Horizon, r.durable.GetTime()
 	openClaims := r.requestIDs.EncodeExpiredClaims()
 	manifest, err := r.manifest, errors.Join(r.state.checkCommittable(), ctx.Err())
 	r.mutex.Unlock()
@@ -52,10 +53,10 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	manifest = proto.CloneOf(manifest)
 	horizon.StoreInManifest(manifest)
 	manifest.OpenClaims = openClaims
-	manifest.ExpiryLimit = raiseExpiryLimit(expiryLimit, manifest)
+	manifest.ExpiryLimit = durable.RaiseExpiryLimit(manifest).ExpiryLimit
 	committed.update(manifest)
-	if holdDuration := r.updateChangeLog(manifest, &committed); holdDuration > 0 {
-		clock.Sleep(r.lifetime, holdDuration)
+	if waitDuration := r.updateChangeLog(manifest, &committed); waitDuration > 0 {
+		clock.Sleep(r.lifetime, waitDuration)
 	}
 	written, commit := cmp.Or(committed.job, &job{}), committed.commit
 	if commit == nil {
@@ -78,8 +79,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 		return ErrClosed
 	}
 	if committed.setsClock {
-		// The limit must precede the new sources, whose mark may be above it.
-		r.durableExpiryLimit.Store(manifest.ExpiryLimit)
+		r.durable.PublishExpiryLimit(manifest)
 	}
 	frozen := set.frozen
 	if committed.isFlush {
@@ -88,23 +88,15 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	}
 	r.replaceSources(manifest, set.active, frozen, written.openFiles...)
 	if committed.setsClock {
-		r.adoptClock(manifest)
-		set.active.lastTimestamp = r.timestamp
-		r.publishReadPoint(r.timestamp, r.expiryLimit)
+		r.clock.AdoptManifest(manifest)
+		set.active.lastTimestamp = r.clock.GetLastTime().Timestamp
+		r.durable.PublishTime(r.clock.GetLastTime())
 	}
 	return nil
 }
 
 func getFlushedExpiryTime(manifest *pb.Manifest) int64 {
-	return limitExpiry(manifest.TimestampMark, manifest.ExpiryLimit)
-}
-
-// raiseExpiryLimit returns the expiryLimit of a record after which commitClock may have stored manifest.
-func raiseExpiryLimit(expiryLimit int64, manifest *pb.Manifest) int64 {
-	if expiryLimit == 0 {
-		return 0
-	}
-	return max(expiryLimit, getFlushedExpiryTime(manifest))
+	return regionclock.GetFlushedTime(manifest).GetExpiryTime()
 }
 
 func clearFinishedSchemaChange(manifest *pb.Manifest) {

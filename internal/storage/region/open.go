@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // LogReader reads the recovered logs of earlier owners.
@@ -62,14 +63,14 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 		engine: e, id: route.RegionId, tableID: route.TableId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
 		pauseLock: make(cancelableLock, 1), measurementLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
 		manifest: manifest, epoch: route.Epoch, bufferAccount: bufferAccount,
-		sequence: manifest.FlushedSequence, recordClock: recordClock{clusterClock: e.config.Clock, granularity: 1},
+		sequence: manifest.FlushedSequence, clock: regionclock.NewClock(e.config.Clock, manifest),
 		writeLoad:  writeLoad{engine: e, regionID: route.RegionId},
 		requestIDs: dedup.Table{Horizon: dedup.GetHorizon(manifest)},
 	}
 	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
 	r.onDurable = r.completeRecord
 	r.compactor.region, r.compactor.lock = r, make(cancelableLock, 1)
-	r.adoptClock(manifest)
+	r.expiry.region = r
 	r.changeClock.AdoptLog(manifest.ChangeLog)
 	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil))
 	if err := r.loadRequests(r.sources.Load().files); err != nil {
@@ -108,8 +109,8 @@ func (r *Region) finishOpening(ctx context.Context, logs LogReader) error {
 			return fmt.Errorf("replay log of incarnation=%d, epoch=%d: %w", source.Incarnation, source.Epoch, err)
 		}
 	}
-	r.expiryLimit = raiseExpiryLimit(r.expiryLimit, r.manifest)
-	r.publishReadPoint(r.timestamp, r.expiryLimit)
+	r.clock.ApplyRecord(r.clock.GetLastTime().RaiseExpiryLimit(r.manifest))
+	r.durable.PublishTime(r.clock.GetLastTime())
 	r.changeClock.MarkDurable(r.changeClock.GetTime())
 	if err := r.detectLostChanges(ctx, logs); err != nil {
 		return err

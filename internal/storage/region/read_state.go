@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
 
@@ -16,14 +17,8 @@ import (
 // under the region's mutex, and loaded without any lock.
 type readState struct {
 	// sources is nil after Close.
-	sources   atomic.Pointer[sourceSet]
-	readPoint atomic.Int64
-	// durableExpiryLimit is that of the record at readPoint.
-	durableExpiryLimit atomic.Int64
-	// hasRefusedRead is set by a read that met an overdue cell since the last CommitUndecidedClock began.
-	hasRefusedRead atomic.Bool
-	// hasClockRequest is set while the region is in Engine.clockRequests.
-	hasClockRequest atomic.Bool
+	sources atomic.Pointer[sourceSet]
+	durable regionclock.Durable
 }
 
 // acquireSources pins the current set and returns it with a read point that
@@ -47,7 +42,7 @@ func (r *readState) tryPinSources(set *sourceSet) (readPoint int64, isPinned boo
 	if count == 0 || !set.referenceCount.CompareAndSwap(count, count+1) {
 		return 0, false
 	}
-	readPoint = r.readPoint.Load()
+	readPoint = r.durable.GetReadPoint()
 	if r.sources.Load() != set {
 		set.releaseReference()
 		return 0, false
@@ -71,26 +66,13 @@ func (r *readState) acquireFiles() (*sourceSet, int64) {
 	return files, readPoint
 }
 
-// publishReadPoint takes the clocks of a durable record.
-func (r *readState) publishReadPoint(timestamp, expiryLimit int64) {
-	r.durableExpiryLimit.Store(expiryLimit)
-	r.readPoint.Store(timestamp)
-}
-
 // getExpiryTime returns the TTL clock that every row of set has reached. Load readPoint first.
 func (r *readState) getExpiryTime(set *sourceSet, readPoint int64) int64 {
-	expiryTime := r.getDurableExpiryTime(set, readPoint)
+	expiryTime := r.durable.GetExpiryTime(set.manifest, readPoint)
 	if set.lagging.isPendingAt(readPoint) {
 		return min(expiryTime, set.lagging.expiryTime)
 	}
 	return expiryTime
-}
-
-// getDurableExpiryTime is getExpiryTime for the rows outside set.lagging.
-func (r *readState) getDurableExpiryTime(set *sourceSet, readPoint int64) int64 {
-	// The mark exceeds readPoint while RepairClock replaces set.
-	// The limit may be that of a later set, in which the cells that had expired are gone.
-	return max(limitExpiry(max(readPoint, set.manifest.TimestampMark), r.durableExpiryLimit.Load()), getFlushedExpiryTime(set.manifest))
 }
 
 // findNewestDamage returns the index in manifest of the newest open file with damage, or -1.

@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // recordVersion is the format version of log records. The
@@ -28,35 +29,31 @@ const expiryLimitFlag, changeTimeFlag = 0x40, 0x20
 // record is the payload of one log record. It holds the effect of a write, so
 // replay evaluates no condition and reads no file.
 type record struct {
-	kind      recordKind
-	timestamp int64
-	// expiryLimit is as in writeTime.
-	expiryLimit int64
-	id          row.RequestID
-	result      encodedResult
-	delta       row.Delta
-	keys        row.Range
-	change      changelog.Stamp
+	kind recordKind
+	regionclock.RecordTime
+	id     row.RequestID
+	result encodedResult
+	delta  row.Delta
+	keys   row.Range
+	change changelog.Stamp
 	// deletionCheck is an encoded change.DeletionCheck.
 	deletionCheck []byte
 	// body is the encoding of delta, or of keys and deletionCheck. appendEncoding and decodePayload set it.
 	body []byte
 }
 
-func (r *record) getExpiryTime() int64 { return limitExpiry(r.timestamp, r.expiryLimit) }
-
 func (r *record) appendEncoding(buffer []byte) []byte {
 	buffer = append(buffer, recordVersion, byte(r.kind))
 	kindOffset := len(buffer) - 1
-	if r.expiryLimit != 0 {
+	if r.ExpiryLimit != 0 {
 		buffer[kindOffset] |= expiryLimitFlag
-		buffer = binary.AppendUvarint(buffer, uint64(r.expiryLimit))
+		buffer = binary.AppendUvarint(buffer, uint64(r.ExpiryLimit))
 	}
 	if r.change.Time != 0 {
 		buffer[kindOffset] |= changeTimeFlag
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.change.Time)), uint64(r.change.Lead))
 	}
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.timestamp))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.Timestamp))
 	buffer = row.AppendBytes(append(buffer, r.id[:]...), r.result)
 	bodyOffset := len(buffer)
 	switch r.kind {
@@ -76,9 +73,9 @@ func (r *record) decodePayload(payload []byte) error {
 		return fmt.Errorf("log record has version=%d, expected %d: %w", version, recordVersion, row.ErrMalformed)
 	}
 	kind := decoder.ReadUvarint()
-	r.expiryLimit, r.change = 0, changelog.Stamp{}
+	r.ExpiryLimit, r.change = 0, changelog.Stamp{}
 	if kind&expiryLimitFlag != 0 {
-		kind, r.expiryLimit = kind&^expiryLimitFlag, decoder.ReadInt64()
+		kind, r.ExpiryLimit = kind&^expiryLimitFlag, decoder.ReadInt64()
 	}
 	if kind&changeTimeFlag != 0 {
 		kind, r.change = kind&^changeTimeFlag, changelog.Stamp{Time: decoder.ReadInt64(), Lead: decoder.ReadInt64()}
@@ -89,7 +86,7 @@ func (r *record) decodePayload(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	r.kind, r.timestamp, r.id = recordKind(kind), int64(binary.LittleEndian.Uint64(timestamp)), row.RequestID(id)
+	r.kind, r.Timestamp, r.id = recordKind(kind), int64(binary.LittleEndian.Uint64(timestamp)), row.RequestID(id)
 	r.body = rest
 	switch {
 	case kind > uint64(recordDeleteRange):

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // minInheritedFlushDelay, and a random part of twice as much, keep the regions of a failed
@@ -49,6 +50,7 @@ type Region struct {
 	durableRecordCount, submitterCount atomic.Int32
 
 	readState
+	expiry    expiryAdvancer
 	counters  regionCounters
 	keySample keySample
 	writeLoad writeLoad
@@ -69,19 +71,24 @@ type Region struct {
 	// isFlushingForPause is set from the start of statePaused until pauseWrites returns.
 	isFlushingForPause bool
 	// sequence is that of the last record, durable or not.
-	sequence uint64
-	recordClock
-	requestIDs  dedup.Table
-	changeClock changelog.Clock
+	sequence     uint64
+	clock        regionclock.Clock
+	milliseconds millisecondState
+	requestIDs   dedup.Table
+	changeClock  changelog.Clock
+	// commitWait is how long a new record stays pending; see updateClockError.
+	commitWait time.Duration
+	// sourceClock is that of the table's pb.Follower.
+	sourceClock int64
 	pending     pendingQueue
 	// lagging is that of the next sourceSet.
 	lagging *laggingRows
 	// deferred holds the writes behind a read-modify-write that reads a file.
 	deferred      []*write
 	deferredBytes int
-	// writeHold is nil, or is closed when the Cut that defers all writes lets them go on.
-	writeHold chan struct{}
-	isDropped bool
+	// writePause is nil, or is closed when the Cut that defers all writes lets them go on.
+	writePause chan struct{}
+	isDropped  bool
 	// bufferAccount is the engine's count of memtable bytes, or of standby bytes.
 	bufferAccount *atomic.Int64
 	// inheritedSequence is that of the last record before Start. The scheduler flushes

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // SetReplayRules takes the region's table, or nil. A copy and the table of a restore repeat
@@ -14,9 +15,8 @@ import (
 func (r *Region) SetReplayRules(table *pb.Table) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isRestoring := table.GetIsTemporary() || len(table.GetAttributes()[row.IncompleteRestoreAttribute]) > 0
-	r.isCopy, r.sourceClock = table.GetFollower() != nil, table.GetFollower().GetSourceClock()
-	r.isReplay, r.holdsExpiry = r.isCopy || isRestoring, table.GetHoldsExpiry()
+	r.clock.SetReplayRules(table)
+	r.sourceClock = table.GetFollower().GetSourceClock()
 }
 
 // AdvanceClocks raises the region's clock, and its TTL clock if that stands still. Writes pause
@@ -33,21 +33,21 @@ func (r *Region) AdvanceClocks(ctx context.Context, advance *pb.ClockAdvance) er
 	}
 	defer r.resumeWrites()
 	now, _ := r.getAdvancedTime(advance)
-	if now.clusterTime == 0 {
+	if now.ClusterTime == 0 {
 		return fmt.Errorf("advance the clocks of region %d: %w", r.id, errNoClusterTime)
 	}
 	return r.commitChange(ctx, manifestUpdate{setsClock: true, update: func(manifest *pb.Manifest) {
-		manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit
+		now.StoreInManifest(manifest)
 	}})
 }
 
-func (r *Region) getAdvancedTime(advance *pb.ClockAdvance) (advanced writeTime, isNeeded bool) {
+func (r *Region) getAdvancedTime(advance *pb.ClockAdvance) (advanced regionclock.WriteTime, isNeeded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := r.getWriteTime()
-	advanced = now.advanceTo(row.RoundUp(advance.MinTimestamp, now.granularity))
-	if advanced.expiryLimit != 0 {
-		advanced.expiryLimit = max(advanced.expiryLimit, min(advance.MinExpiryTime, now.clusterTime))
+	now := r.clock.GetWriteTime()
+	advanced = now.AdvanceTo(row.RoundUp(advance.MinTimestamp, now.Granularity))
+	if advanced.ExpiryLimit != 0 {
+		advanced.ExpiryLimit = max(advanced.ExpiryLimit, min(advance.MinExpiryTime, now.ClusterTime))
 	}
-	return advanced, now.clusterTime == 0 || advanced.timestamp != now.timestamp || advanced.expiryLimit != now.expiryLimit && r.manifest.Schema.HasTTL()
+	return advanced, now.ClusterTime == 0 || advanced.Timestamp != now.Timestamp || advanced.ExpiryLimit != now.ExpiryLimit && r.manifest.Schema.HasTTL()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // A restore that would leave more than maxRestoredFileCount files compacts those of its source.
@@ -39,7 +40,7 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 	hasTooManyFiles := len(source.Files) > 1 && len(r.GetManifest().Files)+len(source.Files) > maxRestoredFileCount
 	// Only the oldest files of a manifest can be read under other limits, or at a later TTL clock.
 	hasOtherLimits := source.SchemaChange != nil || !isExtension(source.Schema, ingestion.schema)
-	hasLaterExpiry := source.Schema.HasTTL() && getFlushedExpiryTime(source) > ingestion.beginTime.getExpiryTime()
+	hasLaterExpiry := source.Schema.HasTTL() && getFlushedExpiryTime(source) > ingestion.beginTime.GetExpiryTime()
 	rewriteFiles := func(manifest *pb.Manifest) error {
 		rewritten, err := ingestion.job.rewriteFiles(manifest)
 		linked.references = clipManifest(&pb.Manifest{Files: rewritten}, keys).Files
@@ -51,12 +52,12 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 		}
 	}
 	// A region that was empty or absent when expiry was held has an older TTL clock than the hold. Its other rows keep that.
-	if now := readClock(r.engine.config.Clock); ingestion.schema.HasTTL() && ingestion.beginTime.getExpiryTime() < now.CheckpointMicroseconds {
+	if now := regionclock.ReadSource(r.engine.config.Clock); ingestion.schema.HasTTL() && ingestion.beginTime.GetExpiryTime() < now.CheckpointMicroseconds {
 		expiryTime := now.GetHoldTime()
 		if source.HoldTime == expiryTime {
 			expiryTime = min(expiryTime, getFlushedExpiryTime(source))
 		}
-		if expiryTime > ingestion.beginTime.getExpiryTime() {
+		if expiryTime > ingestion.beginTime.GetExpiryTime() {
 			if err := rewriteFiles(&pb.Manifest{Schema: ingestion.schema, Files: linked.references, TimestampMark: expiryTime}); err != nil {
 				return err
 			}
@@ -67,12 +68,12 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 }
 
 // checkRestoredExpiry refuses a source with cells that exist at cluster time, but not at a TTL clock that is in the future.
-func (r *Region) checkRestoredExpiry(ctx context.Context, source *pb.Manifest, schema *pb.Schema, now writeTime) error {
-	if !schema.HasTTL() || !isInFuture(now.getExpiryTime(), now.clusterTime) {
+func (r *Region) checkRestoredExpiry(ctx context.Context, source *pb.Manifest, schema *pb.Schema, now regionclock.WriteTime) error {
+	if !schema.HasTTL() || !regionclock.IsInFuture(now.GetExpiryTime(), now.ClusterTime) {
 		return nil
 	}
 	var expiredCounts [2]uint64
-	for index, expiryTime := range []int64{now.clusterTime, now.getExpiryTime()} {
+	for index, expiryTime := range []int64{now.ClusterTime, now.GetExpiryTime()} {
 		counts, err := r.engine.checkRows(ctx, source, &pb.Manifest{Schema: schema, TimestampMark: expiryTime}, 1)
 		if err != nil {
 			return err

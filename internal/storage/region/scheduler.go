@@ -121,7 +121,7 @@ func (s *scheduler) scheduleJobs() {
 			s.startNextJobs(result)
 			continue
 		case r := <-s.getClockRequests():
-			r.hasClockRequest.Store(false)
+			r.expiry.hasCommitRequest.Store(false)
 			s.startClockCommit(r)
 			continue
 		case <-s.engine.wakeups:
@@ -175,7 +175,7 @@ func (s *scheduler) advanceTime() {
 	var requestBytes int64
 	var stalled []stalledRegion
 	for _, r := range s.engine.listRegions() {
-		if lag := r.advanceClock(); lag >= maxClockLag.Microseconds() {
+		if lag := r.expiry.advanceClock(); lag >= maxClockLag.Microseconds() {
 			stalled = append(stalled, stalledRegion{r, lag})
 		}
 		r.schedule.writes.advanceTick(r.counters.writeCount.Load())

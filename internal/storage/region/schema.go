@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // A table's regions change their schema a few at a time, because each compaction and flush
@@ -42,20 +43,20 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	}
 	defer r.resumeWrites()
 	r.mutex.Lock()
-	now, version, timestampMark := r.getWriteTime(), r.manifest.Schema.Version, r.manifest.TimestampMark
+	now, version, timestampMark := r.clock.GetWriteTime(), r.manifest.Schema.Version, r.manifest.TimestampMark
 	r.mutex.Unlock()
 	if version != previous.Version {
 		return fmt.Errorf("change the schema of region %d: a concurrent call has set version=%d: %w", r.id, version, ErrUnavailable)
 	}
-	if now.clusterTime == 0 && schema.ChangeRetentionMicroseconds > 0 {
+	if now.ClusterTime == 0 && schema.ChangeRetentionMicroseconds > 0 {
 		return fmt.Errorf("change the schema of region %d: %w", r.id, errNoClusterTime)
 	}
-	changes, err := write.writeFamilyChange(previous, schema, limitExpiry(max(timestampMark, now.clusterTime), now.expiryLimit))
+	changes, err := write.writeFamilyChange(previous, schema, regionclock.RecordTime{Timestamp: max(timestampMark, now.ClusterTime), ExpiryLimit: now.ExpiryLimit}.GetExpiryTime())
 	if err != nil {
 		return err
 	}
 	return r.commitChange(ctx, manifestUpdate{job: write, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
-		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.clusterTime), now.expiryLimit
+		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.ClusterTime), now.ExpiryLimit
 		if len(manifest.Files) > 0 && !isExtension(manifest.Schema, schema) {
 			manifest.SchemaChange = &pb.SchemaChange{PreviousSchema: manifest.Schema, Timestamp: getFlushedExpiryTime(manifest)}
 			for _, reference := range manifest.Files {
@@ -63,8 +64,8 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 			}
 		}
 		// The new limits apply by cluster time. The group keeps hidden what a future TTL clock has expired.
-		if (len(manifest.Files) == 0 || manifest.SchemaChange != nil || !manifest.Schema.HasTTL()) && isInFuture(getFlushedExpiryTime(manifest), now.clusterTime) {
-			manifest.ExpiryLimit = now.clusterTime
+		if (len(manifest.Files) == 0 || manifest.SchemaChange != nil || !manifest.Schema.HasTTL()) && regionclock.IsInFuture(getFlushedExpiryTime(manifest), now.ClusterTime) {
+			manifest.ExpiryLimit = now.ClusterTime
 		}
 		manifest.Schema = schema
 	}})

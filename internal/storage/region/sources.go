@@ -145,7 +145,7 @@ func (s *sourceSet) releaseReference() {
 func (r *Region) replaceSources(manifest *pb.Manifest, active, frozen *writeBuffer, addedFiles ...*file) {
 	previous := r.sources.Load()
 	next := r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files))
-	if !r.lagging.isPendingAt(r.readPoint.Load()) { // RepairClock lowers the read point after this call.
+	if !r.lagging.isPendingAt(r.durable.GetReadPoint()) { // RepairClock lowers the read point after this call.
 		r.lagging = nil
 	}
 	next.lagging = r.lagging

@@ -76,7 +76,7 @@ func (s *standby) adoptManifest(manifest *pb.Manifest) error {
 		active.moveCharge(&r.engine.memory.retired)
 		frozen.moveCharge(&r.engine.memory.retired)
 		r.sequence = flushedSequence
-		r.adoptClock(manifest)
+		r.clock.AdoptManifest(manifest)
 		active, frozen = r.newWriteBuffer(), nil
 	case frozen != nil && flushedSequence == frozen.lastSequence:
 		frozen.moveCharge(&r.engine.memory.retired)
@@ -85,7 +85,7 @@ func (s *standby) adoptManifest(manifest *pb.Manifest) error {
 		return fmt.Errorf("manifest has flushedSequence=%d, which ends no buffer of the records (%d, %d]",
 			flushedSequence, r.manifest.FlushedSequence, r.sequence)
 	}
-	r.timestamp = max(r.timestamp, manifest.TimestampMark)
+	r.clock.RaiseTimestamp(manifest.TimestampMark)
 	r.replaceSources(manifest, active, frozen)
 
 	// The files no longer hold the ids that the owner has forgotten, and hold some that

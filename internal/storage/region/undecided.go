@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // undecidedRows is the rows that the undecided tail of an inherited log changes. Those
@@ -18,7 +19,7 @@ type undecidedRows struct {
 	ranges      rangeSet
 	// clock is that of the last record. Reads may have seen the cells of all rows expire by it, and a
 	// later owner may lack it. So a read of such a cell fails until the manifest has this clock.
-	clock writeTime
+	clock regionclock.RecordTime
 }
 
 // GetUndecidedLog returns the incarnation whose log has undecided records of the region,
@@ -32,7 +33,7 @@ func (u *undecidedRows) addRecord(incarnation uint64, payload []byte) error {
 	if err := added.decodePayload(payload); err != nil {
 		return err
 	}
-	u.incarnation, u.clock = incarnation, writeTime{timestamp: added.timestamp, expiryLimit: added.expiryLimit}
+	u.incarnation, u.clock = incarnation, added.RecordTime
 	switch added.kind {
 	case recordDelta:
 		u.ranges = append(u.ranges, row.Range{Start: bytes.Clone(added.delta.Key), End: row.AppendSuccessor(nil, added.delta.Key)})

@@ -51,8 +51,8 @@ func (r *Region) AcquireView() View {
 	if sources == nil {
 		return View{region: r}
 	}
-	expiryTime := r.getDurableExpiryTime(sources, readPoint)
-	return View{region: r, sources: sources, readPoint: readPoint, expiryTime: expiryTime, overdueTime: r.getOverdueTime(sources.schema, expiryTime)}
+	expiryTime := r.durable.GetExpiryTime(sources.manifest, readPoint)
+	return View{region: r, sources: sources, readPoint: readPoint, expiryTime: expiryTime, overdueTime: r.expiry.getOverdueTime(sources.schema, expiryTime)}
 }
 
 // GetSchema returns the schema under which the view reads, or nil for a closed region. It must not be modified.
@@ -90,7 +90,7 @@ func (v *View) Get(key []byte, selection *row.Selection, page *row.PageBuilder, 
 	}
 	err = scratch.reader.Get(&scratch.query, key, page)
 	v.finishRead(scratch, key, err)
-	return v.region.handleOverdueCell(err)
+	return v.region.expiry.handleOverdueCell(err)
 }
 
 // Scan appends the next rows of keys to page. The region must contain the key
@@ -127,7 +127,7 @@ func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *
 	v.region.counters.scannedRowCount.Add(uint64(page.GetRowCount() - previousRowCount))
 	resumeKey = page.CopyResumeKey(resumeKey)
 	v.finishRead(scratch, start, err)
-	return resumeKey, isEnd, v.region.handleOverdueCell(err)
+	return resumeKey, isEnd, v.region.expiry.handleOverdueCell(err)
 }
 
 // getScanBounds returns the bounds of keys in the order of a scan.

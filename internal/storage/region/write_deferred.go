@@ -86,9 +86,9 @@ func (r *Region) unblockWrite(deferred *write) error {
 		r.awaitNextMillisecond(deferred)
 		return nil
 	}
-	if r.writeHold == nil {
+	if r.writePause == nil {
 		return r.resolveWithoutMutex(deferred)
 	}
-	r.waitForWriteHold(deferred)
+	r.waitForWritePause(deferred)
 	return nil
 }

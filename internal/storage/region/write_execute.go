@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
@@ -18,7 +19,7 @@ const (
 )
 
 // executeWrite logs and applies a write, or finds that it is a duplicate. It
-// returns ErrWouldBlock if it needs a file or writes are held. The caller holds the mutex.
+// returns ErrWouldBlock if it needs a file or a Cut has paused writes. The caller holds the mutex.
 func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingReply, error) {
 	if err := r.checkWritable(); err != nil {
 		return pendingReply{}, err
@@ -31,15 +32,15 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 			return pendingReply{}, err
 		}
 	}
-	if r.writeHold != nil {
+	if r.writePause != nil {
 		return pendingReply{}, ErrWouldBlock
 	}
-	id, now := executed.id, r.getWriteTime()
-	if now.clusterTime == 0 {
+	id, now := executed.id, r.clock.GetWriteTime()
+	if now.ClusterTime == 0 {
 		return pendingReply{}, fmt.Errorf("write to region %d: %w", r.id, errNoClusterTime)
 	}
 	if !id.IsZero() {
-		storedID, result, isApplied, err := r.findRequest(executed, now.clusterTime)
+		storedID, result, isApplied, err := r.findRequest(executed, now.ClusterTime)
 		id = storedID
 		if err != nil {
 			return pendingReply{}, err
@@ -48,7 +49,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 			r.counters.duplicateWriteCount.Add(1)
 			result, isFound := r.engine.loadResult(id, result)
 			if !isFound { // The client reports an unknown outcome.
-				return pendingReply{}, &dedup.StaleRequestError{RegionTime: now.clusterTime}
+				return pendingReply{}, &dedup.StaleRequestError{RegionTime: now.ClusterTime}
 			}
 			if r.hasCollidingID(executed, id) {
 				result = encodeResult(&row.Result{Matched: true})
@@ -61,7 +62,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		return pendingReply{}, err
 	}
 	built := &scratch.record
-	*built = record{id: id, timestamp: now.timestamp, expiryLimit: now.expiryLimit}
+	*built = record{id: id, RecordTime: now.RecordTime}
 	if executed.mutation == nil {
 		buildRangeRecord(built, executed.keys)
 		built.deletionCheck = executed.deletionCheck
@@ -72,7 +73,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	if len(built.result) > maxSmallResultBytes && len(built.result)+built.delta.GetSize() > maxRecordWithResultBytes {
 		unloggedResult, built.result = built.result, r.engine.cacheResult(id, built.result)
 	}
-	if err := r.appendRecord(scratch, now.clusterTime); err != nil {
+	if err := r.appendRecord(scratch, now.ClusterTime); err != nil {
 		return pendingReply{}, err
 	}
 	if unloggedResult != nil {
@@ -83,7 +84,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		r.keySample.offerKey(writeCount, executed.key)
 	}
 	return pendingReply{
-		done: executed.done, result: built.result, recordTimestamp: built.timestamp, releaseUptime: executed.releaseUptime,
+		done: executed.done, result: built.result, recordTimestamp: built.Timestamp, releaseUptime: executed.releaseUptime,
 		readKey: executed.getReadKey(), readExpiryTime: executed.readExpiryTime,
 	}, nil
 }
@@ -101,7 +102,7 @@ func buildRangeRecord(built *record, keys row.Range) {
 }
 
 // buildRowRecord completes scratch.record.
-func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed *write, now writeTime) (err error) {
+func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed *write, now regionclock.WriteTime) (err error) {
 	built, operations := &scratch.record, executed.mutation.Operations
 	if err := checkMutatedFamilies(set.schema, executed.mutation); err != nil {
 		return err
@@ -116,8 +117,8 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if err := r.checkResendVersion(executed, now); err != nil {
 		return err
 	}
-	needsRead := needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||
-		resolve.MayFollowFutureVersion(executed.mutation, now.cellTimestamp, set.getMaxCellTimestamp())
+	needsRead := r.milliseconds.needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||
+		resolve.MayFollowFutureVersion(executed.mutation, now.CellTimestamp, set.getMaxCellTimestamp())
 	if needsRead {
 		resolved := executed.resolution
 		if resolved == nil {
@@ -130,28 +131,28 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 			return err
 		}
 		if needsNextMillisecond(executed, resolved) {
-			executed.retryUptime = r.getMillisecondEnd(resolved.time.cellTimestamp)
+			executed.retryUptime = r.getMillisecondEnd(resolved.time.CellTimestamp)
 			return ErrWouldBlock
 		}
 		operations, now, executed.readExpiryTime = resolved.operations, resolved.time, resolved.readExpiryTime
 		if len(resendResult) == 0 || len(resolved.result) > len(encodeResult(&row.Result{Matched: true})) {
 			built.result = resolved.result // It has cells or a rejection.
 		}
-		built.timestamp, built.expiryLimit = now.timestamp, now.expiryLimit
+		built.RecordTime = now.RecordTime
 	}
 	if r.milliseconds.observeWrite(executed, operations, now) {
-		executed.releaseUptime = r.getMillisecondEnd(now.cellTimestamp)
+		executed.releaseUptime = r.getMillisecondEnd(now.CellTimestamp)
 	}
 	r.addNonceMark(built, executed.mutation.CallNonce)
 	built.result = r.milliseconds.markResult(built.result, executed.mutation, now)
 	if executed.delta != nil && !needsRead {
 		built.kind, built.delta = recordDelta, *executed.delta
 		if built.delta.MinTimestamp == row.ServerTimestamp {
-			built.delta.MinTimestamp = now.cellTimestamp
+			built.delta.MinTimestamp = now.CellTimestamp
 		}
 	} else if len(operations) > 0 {
-		retention := merge.Retention{Schema: set.schema, Now: built.getExpiryTime()}
-		built.kind, built.delta = recordDelta, *scratch.builder.BuildDelta(executed.key, operations, now.cellTimestamp, retention)
+		retention := merge.Retention{Schema: set.schema, Now: built.GetExpiryTime()}
+		built.kind, built.delta = recordDelta, *scratch.builder.BuildDelta(executed.key, operations, now.CellTimestamp, retention)
 	}
 	return nil
 }
@@ -185,7 +186,7 @@ func (r *Region) appendRecord(scratch *writeScratch, clusterTime int64) error {
 	if r.feed != nil {
 		r.feed.addRecord(position, r.sequence+1, scratch.payload)
 	}
-	r.trackCellTime(scratch.record.timestamp, clusterTime)
+	r.clock.TrackCellTime(scratch.record.Timestamp, clusterTime)
 	r.applyRecord(r.sequence+1, &scratch.record, &scratch.foldCombiner)
 	return nil
 }
@@ -196,9 +197,9 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	active := set.active
 	switch applied.kind {
 	case recordDelta:
-		active.table.Put(&applied.delta, applied.timestamp, merge.Retention{Schema: set.schema, Now: applied.getExpiryTime()}, combiner)
+		active.table.Put(&applied.delta, applied.Timestamp, merge.Retention{Schema: set.schema, Now: applied.GetExpiryTime()}, combiner)
 	case recordDeleteRange:
-		active.table.DeleteRange(applied.keys, applied.timestamp)
+		active.table.DeleteRange(applied.keys, applied.Timestamp)
 	}
 	active.trackRecordEffects(applied)
 	if applied.change.Time != 0 {
@@ -210,7 +211,8 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 		r.requestIDs.AddEntry(entry)
 		active.requestIDs.AddEntry(entry)
 	}
-	r.sequence, r.timestamp, r.expiryLimit = sequence, max(r.timestamp, applied.timestamp), applied.expiryLimit
-	active.lastSequence, active.lastTimestamp = r.sequence, r.timestamp
+	r.sequence = sequence
+	r.clock.ApplyRecord(applied.RecordTime)
+	active.lastSequence, active.lastTimestamp = r.sequence, r.clock.GetLastTime().Timestamp
 	r.engine.chargeBuffer(active)
 }

@@ -6,18 +6,19 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // holdMarkInterval is far below dedup.MinWindow, so a region with a rounding caller always remembers a hold mark.
 const holdMarkInterval = 1000 * microsecondsPerMillisecond
 
 // markResult adds a hold mark to the result of mutation if one is due. It reaches the next owner with the request ids.
-func (m *millisecondState) markResult(result encodedResult, mutation *row.Mutation, now writeTime) encodedResult {
-	interval := now.clusterTime / holdMarkInterval
+func (m *millisecondState) markResult(result encodedResult, mutation *row.Mutation, now regionclock.WriteTime) encodedResult {
+	interval := now.ClusterTime / holdMarkInterval
 	if !m.hasRoundingCaller || mutation.Flags&row.HasRoundingCaller == 0 || interval == m.markedInterval {
 		return result
 	}
-	m.lastUnheldTimestamp = min(m.lastUnheldTimestamp, now.timestamp) // A clock repair lowers the region's clock.
+	m.lastUnheldTimestamp = min(m.lastUnheldTimestamp, now.Timestamp) // A clock repair lowers the region's clock.
 	marked, isMarked := dedup.AppendHoldMark(result, m.lastUnheldTimestamp)
 	if isMarked {
 		m.markedInterval = interval
@@ -28,9 +29,9 @@ func (m *millisecondState) markResult(result encodedResult, mutation *row.Mutati
 // inheritMillisecondState continues the holds of the previous owners. The caller holds the mutex.
 func (r *Region) inheritMillisecondState() {
 	markedTimestamp := r.requestIDs.GetLastUnheldTimestamp()
-	r.milliseconds.hasRoundingCaller, r.milliseconds.lastUnheldTimestamp = markedTimestamp != 0, r.timestamp
+	r.milliseconds.hasRoundingCaller, r.milliseconds.lastUnheldTimestamp = markedTimestamp != 0, r.clock.GetLastTime().Timestamp
 	if markedTimestamp != 0 {
-		r.milliseconds.lastUnheldTimestamp = min(markedTimestamp, r.timestamp)
+		r.milliseconds.lastUnheldTimestamp = min(markedTimestamp, r.clock.GetLastTime().Timestamp)
 	}
 }
 

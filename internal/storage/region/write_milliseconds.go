@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
@@ -27,50 +28,50 @@ type millisecondState struct {
 }
 
 // getUnheldTimes returns the argument of resolve.MayBeHidden for the operations of mutation.
-func (t writeTime) getUnheldTimes(mutation *row.Mutation) row.TimeRange {
-	start := t.clusterTime - maxCallerDelay
-	if t.granularity > 1 || mutation.Flags&row.HasRoundingCaller == 0 || t.lastUnheldTimestamp <= start {
+func (m *millisecondState) getUnheldTimes(mutation *row.Mutation, now regionclock.WriteTime) row.TimeRange {
+	start := now.ClusterTime - maxCallerDelay
+	if now.Granularity > 1 || mutation.Flags&row.HasRoundingCaller == 0 || m.lastUnheldTimestamp <= start {
 		return row.TimeRange{}
 	}
-	return row.TimeRange{Start: start, End: t.lastUnheldTimestamp + 1}
+	return row.TimeRange{Start: start, End: m.lastUnheldTimestamp + 1}
 }
 
 // needsNewestVersions reports whether mutation has a rounded timestamp that a version could hide.
 // A caller whose clock is ahead may have written a version of this millisecond at any earlier time.
-func needsNewestVersions(mutation *row.Mutation, now writeTime) bool {
-	times := now.getUnheldTimes(mutation)
-	return now.granularity <= 1 && slices.ContainsFunc(mutation.Operations, func(operation row.Operation) bool {
+func (m *millisecondState) needsNewestVersions(mutation *row.Mutation, now regionclock.WriteTime) bool {
+	times := m.getUnheldTimes(mutation, now)
+	return now.Granularity <= 1 && slices.ContainsFunc(mutation.Operations, func(operation row.Operation) bool {
 		return resolve.IsRoundedSet(operation) || times.End != 0 && resolve.MayBeHidden(&operation, times) ||
 			mutation.Flags&row.ReplacesFinerVersions != 0 && resolve.IsMillisecondSet(&operation)
 	})
 }
 
 // observeCaller sets hasRoundingCaller if mutation has such a write. Only that API accepts expired cells by default.
-func (m *millisecondState) observeCaller(mutation *row.Mutation, now writeTime) {
+func (m *millisecondState) observeCaller(mutation *row.Mutation, now regionclock.WriteTime) {
 	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := 0; index < len(operations) && !m.hasRoundingCaller; index++ {
 			operation := &operations[index]
 			m.hasRoundingCaller = operation.Kind == row.SetCell && !operation.RefusesExpired && operation.Timestamp%microsecondsPerMillisecond == 0 &&
-				max(operation.Timestamp-now.clusterTime, now.clusterTime-operation.Timestamp) < maxCallerDelay
+				max(operation.Timestamp-now.ClusterTime, now.ClusterTime-operation.Timestamp) < maxCallerDelay
 		}
 	}
 }
 
 // observeWrite notes a write that resolved to operations, and reports whether
 // it must stay invisible and unacknowledged until the end of the millisecond.
-func (m *millisecondState) observeWrite(executed *write, operations []row.Operation, now writeTime) (isHeld bool) {
-	if now.granularity > 1 {
+func (m *millisecondState) observeWrite(executed *write, operations []row.Operation, now regionclock.WriteTime) (isHeld bool) {
+	if now.Granularity > 1 {
 		return false
 	}
 	m.observeCaller(executed.mutation, now)
-	if now.cellTimestamp%microsecondsPerMillisecond == 0 {
+	if now.CellTimestamp%microsecondsPerMillisecond == 0 {
 		return false
 	}
 	for index := range operations {
 		operation := &operations[index]
-		if operation.Kind == row.SetCell && operation.GetTimestamp(now.cellTimestamp) == now.cellTimestamp {
+		if operation.Kind == row.SetCell && operation.GetTimestamp(now.CellTimestamp) == now.CellTimestamp {
 			if isHeld = m.hasRoundingCaller || operation.RoundsTimestamp; !isHeld {
-				m.lastUnheldTimestamp = now.cellTimestamp
+				m.lastUnheldTimestamp = now.CellTimestamp
 			}
 			return isHeld
 		}
@@ -92,11 +93,11 @@ func (r *Region) getMillisecondEnd(timestamp int64) time.Duration {
 func needsNextMillisecond(executed *write, resolved *resolution) bool {
 	kind, now := executed.mutation.Condition.Kind, resolved.time
 	if executed.hasAwaitedMillisecond || kind == row.ConditionNone || kind == row.ConditionNewFingerprint ||
-		now.cellTimestamp%microsecondsPerMillisecond == 0 || now.timestamp-now.clusterTime >= microsecondsPerMillisecond {
+		now.CellTimestamp%microsecondsPerMillisecond == 0 || now.Timestamp-now.ClusterTime >= microsecondsPerMillisecond {
 		return false
 	}
 	return slices.ContainsFunc(resolved.operations, func(operation row.Operation) bool {
-		return operation.RoundsTimestamp && operation.Timestamp == now.cellTimestamp
+		return operation.RoundsTimestamp && operation.Timestamp == now.CellTimestamp
 	})
 }
 

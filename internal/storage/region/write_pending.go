@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // pendingReply is a reply that waits for the log.
@@ -28,6 +29,10 @@ type pendingReply struct {
 	expiryLimit, changeTime int64
 	done                    func(row.Result, error)
 	result                  encodedResult
+}
+
+func (p pendingReply) getRecordTime() regionclock.RecordTime {
+	return regionclock.RecordTime{Timestamp: p.recordTimestamp, ExpiryLimit: p.expiryLimit}
 }
 
 func (p pendingReply) sendReply(err error) {
@@ -55,8 +60,8 @@ func (q *pendingQueue) getReply(offset int) *pendingReply {
 	return &q.replies[(q.first+offset)&(len(q.replies)-1)]
 }
 
-// getHoldDuration returns the time until the releaseUptime of the first reply, or zero.
-func (q *pendingQueue) getHoldDuration() time.Duration {
+// getRemainingWait returns the time until the releaseUptime of the first reply, or zero.
+func (q *pendingQueue) getRemainingWait() time.Duration {
 	if q.isEmpty() || q.peekReply().releaseUptime == 0 {
 		return 0
 	}
@@ -94,9 +99,9 @@ func (r *Region) queueReply(reply pendingReply) bool {
 	if reply.recordTimestamp == 0 && r.pending.isEmpty() {
 		return false
 	}
-	reply.expiryLimit, reply.changeTime = r.expiryLimit, r.changeClock.GetTime()
-	if r.changeHoldDuration > 0 {
-		if releaseUptime := clock.GetUptime() + r.changeHoldDuration; reply.releaseUptime == 0 || releaseUptime > reply.releaseUptime {
+	reply.expiryLimit, reply.changeTime = r.clock.GetLastTime().ExpiryLimit, r.changeClock.GetTime()
+	if r.commitWait > 0 {
+		if releaseUptime := clock.GetUptime() + r.commitWait; reply.releaseUptime == 0 || releaseUptime > reply.releaseUptime {
 			reply.releaseUptime = releaseUptime
 		}
 	}
@@ -132,9 +137,9 @@ func (r *Region) completeDurableRecords() {
 	var buffer [2]pendingReply
 	for completed := buffer[:0]; ; completed = completed[:0] {
 		var recordCount int32
-		var holdDuration time.Duration
+		var waitDuration time.Duration
 		for durableCount := r.durableRecordCount.Load(); recordCount < durableCount; recordCount++ {
-			if holdDuration = r.pending.getHoldDuration(); holdDuration > 0 {
+			if waitDuration = r.pending.getRemainingWait(); waitDuration > 0 {
 				break
 			}
 			completed = r.popDurableReplies(completed)
@@ -146,8 +151,8 @@ func (r *Region) completeDurableRecords() {
 		if r.durableRecordCount.Add(-recordCount) == 0 {
 			return
 		}
-		if holdDuration > 0 {
-			time.AfterFunc(holdDuration, r.resumeCompletion)
+		if waitDuration > 0 {
+			time.AfterFunc(waitDuration, r.resumeCompletion)
 			return
 		}
 		r.mutex.Lock()
@@ -167,9 +172,9 @@ func (r *Region) popDurableReplies(replies []pendingReply) []pendingReply {
 	}
 	completed := r.pending.popReply()
 	if invariants.Enabled {
-		invariants.Assert(completed.recordTimestamp > r.readPoint.Load(), "region %d: read point went from %d to %d", r.id, r.readPoint.Load(), completed.recordTimestamp)
+		invariants.Assert(completed.recordTimestamp > r.durable.GetReadPoint(), "region %d: read point went from %d to %d", r.id, r.durable.GetReadPoint(), completed.recordTimestamp)
 	}
-	r.publishReadPoint(completed.recordTimestamp, completed.expiryLimit)
+	r.durable.PublishTime(completed.getRecordTime())
 	r.changeClock.MarkDurable(completed.changeTime)
 	replies = append(replies, completed)
 	for !r.pending.isEmpty() && r.pending.peekReply().recordTimestamp == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 var errOvertaken = errors.New("the resend of an equal write has overtaken this attempt, which was not applied")
@@ -13,18 +14,18 @@ var errOvertaken = errors.New("the resend of an equal write has overtaken this a
 // checkResend orders the attempts of a write that have one fingerprint, but different ids. It
 // returns whether the write applies, and the result that replaces its own unless that is empty.
 // The caller holds the mutex.
-func (r *Region) checkResend(executed *write, now writeTime) (result encodedResult, isAdmitted bool) {
+func (r *Region) checkResend(executed *write, now regionclock.WriteTime) (result encodedResult, isAdmitted bool) {
 	switch condition := &executed.mutation.Condition; {
 	case condition.Kind == row.ConditionClaim:
 		claim, _ := condition.GetClaim() // The mutation is valid.
-		result, rejection := r.requestIDs.EvaluateClaim(claim, now.timestamp)
+		result, rejection := r.requestIDs.EvaluateClaim(claim, now.Timestamp)
 		if rejection != nil {
 			result = encodeRejection(rejection)
 		}
 		return result, false
 	case condition.Kind == row.ConditionNewFingerprint:
 		// A window that memory pressure has shortened may have lost the first attempt.
-		isWindowComplete := r.requestIDs.Floor <= now.clusterTime-dedup.Window.Microseconds()
+		isWindowComplete := r.requestIDs.Floor <= now.ClusterTime-dedup.Window.Microseconds()
 		isAdmitted = isWindowComplete && !r.mayHaveForgottenResend(executed.id, now) && !r.requestIDs.HasFingerprint(executed.id.GetFingerprint())
 		return r.requestIDs.AppendResendMark((&row.Result{Matched: isAdmitted}).Append([]byte{resultValue}), executed.id, executed.key), isAdmitted
 	case executed.mutation.Flags&row.SkipsResend != 0 && r.requestIDs.HasCallFingerprint(executed.id, executed.key):
@@ -58,7 +59,7 @@ func (e *ResendVersionError) Error() string {
 
 // checkResendVersion implements row.SkipsAfterResend. A batch holds back the later writes of
 // a row after a write that is not logged, so their order is kept. The caller holds the mutex.
-func (r *Region) checkResendVersion(executed *write, now writeTime) error {
+func (r *Region) checkResendVersion(executed *write, now regionclock.WriteTime) error {
 	if executed.mutation.Flags&row.SkipsAfterResend == 0 {
 		return nil
 	}
@@ -71,9 +72,9 @@ func (r *Region) checkResendVersion(executed *write, now writeTime) error {
 
 // mayHaveForgottenResend reports whether id is delayed, and so close to the floor that a resend of its call may be below
 // it. That resend's id can precede id by row.MaxCallerSilence, and by the difference between two gateways' clocks.
-func (r *Region) mayHaveForgottenResend(id row.RequestID, now writeTime) bool {
+func (r *Region) mayHaveForgottenResend(id row.RequestID, now regionclock.WriteTime) bool {
 	margin := row.MaxCallerSilence.Microseconds()
-	return id.GetIssueTime() < min(r.requestIDs.Floor+2*margin, now.clusterTime-margin)
+	return id.GetIssueTime() < min(r.requestIDs.Floor+2*margin, now.ClusterTime-margin)
 }
 
 // hasCollidingID reports whether the remembered storedID may be that of an equal call other than

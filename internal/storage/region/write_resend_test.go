@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 func TestResendIsNotAdmittedAfterAShortenedWindow(t *testing.T) {
@@ -18,7 +19,7 @@ func TestResendIsNotAdmittedAfterAShortenedWindow(t *testing.T) {
 	for delay, expected := range map[time.Duration]bool{elapsed: false, 2 * dedup.Window: true} {
 		now := firstTime.Add(delay)
 		resend := &write{id: row.NewRequestID(now).WithFingerprint(fingerprint), mutation: &row.Mutation{Condition: row.Condition{Kind: row.ConditionNewFingerprint}}}
-		_, isAdmitted := r.checkResend(resend, writeTime{clusterTime: now.UnixMicro()})
+		_, isAdmitted := r.checkResend(resend, regionclock.WriteTime{ClusterTime: now.UnixMicro()})
 		require.Equal(t, expected, isAdmitted, "delay=%v", delay)
 	}
 }
@@ -33,8 +34,8 @@ func TestDelayedAttemptIsNotAdmittedAfterItsResendIsForgotten(t *testing.T) {
 	for _, mutation := range []*row.Mutation{{Flags: row.SkipsAfterResend}, {Condition: row.Condition{Kind: row.ConditionNewFingerprint}}} {
 		for issueTime, expected := range map[time.Time]bool{resendTime.Add(row.MaxCallerSilence): false, now: true} {
 			attempt := &write{id: row.NewRequestID(issueTime).WithFingerprint(fingerprint), mutation: mutation}
-			_, isAdmitted := r.checkResend(attempt, writeTime{clusterTime: now.UnixMicro()})
-			isAdmitted = isAdmitted && r.checkResendVersion(attempt, writeTime{clusterTime: now.UnixMicro()}) == nil
+			_, isAdmitted := r.checkResend(attempt, regionclock.WriteTime{ClusterTime: now.UnixMicro()})
+			isAdmitted = isAdmitted && r.checkResendVersion(attempt, regionclock.WriteTime{ClusterTime: now.UnixMicro()}) == nil
 			require.Equal(t, expected, isAdmitted, "issueTime=%v mutation=%+v", issueTime, mutation)
 		}
 	}

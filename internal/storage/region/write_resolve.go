@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
@@ -15,23 +16,34 @@ import (
 // on nothing, and the result. A mutation that the row's content rejects has no
 // operations, but is logged too, so that a late duplicate cannot succeed.
 type resolution struct {
-	time       writeTime
+	time       regionclock.WriteTime
 	operations []row.Operation
 	result     encodedResult
 	// readExpiryTime is the lowest getFirstExpiryTime of the mutation's reads.
 	readExpiryTime int64
 }
 
-// resolveMutation evaluates mutation as the write at now, which is after
-// every write in set. maxStoredTimestamp is the getMaxCellTimestamp of set.
-func (e *Engine) resolveMutation(
-	set *sourceSet, maxStoredTimestamp int64, now writeTime, key []byte, mutation *row.Mutation, memory *admission.Reservation, mayBlock bool,
-) (*resolution, error) {
+// resolverInput is the state of a region against which a mutation is evaluated, also without the mutex.
+type resolverInput struct {
+	set *sourceSet
+	// now is after every write in set.
+	now                regionclock.WriteTime
+	maxStoredTimestamp int64
+	milliseconds       millisecondState
+}
+
+// getResolverInput requires the mutex.
+func (r *Region) getResolverInput(set *sourceSet, now regionclock.WriteTime) resolverInput {
+	return resolverInput{set, now, set.getMaxCellTimestamp(), r.milliseconds}
+}
+
+func (e *Engine) resolveMutation(input resolverInput, key []byte, mutation *row.Mutation, memory *admission.Reservation, mayBlock bool) (*resolution, error) {
+	set, now := input.set, input.now
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
-	expiryTime, readExpiryTime := now.getExpiryTime(), int64(noExpiry)
+	expiryTime, readExpiryTime := now.GetExpiryTime(), int64(noExpiry)
 	prepareQuery := func(selection *row.Selection) {
-		scratch.prepareQuery(set, now.timestamp, expiryTime, selection, mayBlock)
+		scratch.prepareQuery(set, now.Timestamp, expiryTime, selection, mayBlock)
 		scratch.query.Memory = memory
 		if !mayBlock { // The caller holds the region's mutex.
 			scratch.query.MaxDeltaBytes = admission.MaxSmallBytes
@@ -45,15 +57,15 @@ func (e *Engine) resolveMutation(
 		}
 		return current, err
 	}}
-	if resolve.MayFollowFutureVersion(mutation, now.cellTimestamp, maxStoredTimestamp) {
+	if resolve.MayFollowFutureVersion(mutation, now.CellTimestamp, input.maxStoredTimestamp) {
 		readers.ReadFutureCells = func(selection *row.Selection) (*row.Row, error) {
 			prepareQuery(selection)
-			scratch.omitFilesUpTo(set, now.cellTimestamp)
+			scratch.omitFilesUpTo(set, now.CellTimestamp)
 			return scratch.readRow(key)
 		}
 	}
-	times := resolve.Times{CellTimestamp: now.cellTimestamp, Granularity: now.granularity, ExpiryTime: expiryTime, MinRoundedTimestamp: now.minRoundedTimestamp}
-	times.UnheldTimes = now.getUnheldTimes(mutation)
+	times := resolve.Times{CellTimestamp: now.CellTimestamp, Granularity: now.Granularity, ExpiryTime: expiryTime, MinRoundedTimestamp: now.MinRoundedTimestamp}
+	times.UnheldTimes = input.milliseconds.getUnheldTimes(mutation, now)
 	outcome, err := resolve.EvaluateMutation(mutation, set.schema, times, memory, readers)
 	switch {
 	case err != nil:
@@ -79,9 +91,9 @@ func getFirstExpiryTime(schema *pb.Schema, selection *row.Selection, selected *r
 }
 
 // resolveWithMutex returns ErrWouldBlock if the row is large or needs a file.
-func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now writeTime, executed *write) (*resolution, error) {
+func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now regionclock.WriteTime, executed *write) (*resolution, error) {
 	scratch.allowance = admission.NewAllowance(admission.MaxSmallBytes)
-	resolved, err := r.engine.resolveMutation(set, set.getMaxCellTimestamp(), now, executed.key, executed.mutation, &scratch.allowance, false)
+	resolved, err := r.engine.resolveMutation(r.getResolverInput(set, now), executed.key, executed.mutation, &scratch.allowance, false)
 	if errors.Is(err, admission.ErrExhausted) {
 		return nil, ErrWouldBlock
 	}
@@ -93,16 +105,16 @@ func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now wri
 func (r *Region) resolveWithoutMutex(deferred *write) error {
 	set, _ := r.acquireSources()
 	defer set.releaseReference()
-	now, previousTimestamp, maxStoredTimestamp := r.getWriteTime(), r.timestamp, set.getMaxCellTimestamp()
+	input, previousTime := r.getResolverInput(set, r.clock.GetWriteTime()), r.clock.GetLastTime()
 	r.mutex.Unlock()
 	var resolved *resolution
 	deferred.memory.Release()
 	err := deferred.memory.Run(r.lifetime, deferredMemoryTimeout, func() (err error) {
-		resolved, err = r.engine.resolveMutation(set, maxStoredTimestamp, now, deferred.key, deferred.mutation, deferred.memory, true)
+		resolved, err = r.engine.resolveMutation(input, deferred.key, deferred.mutation, deferred.memory, true)
 		return err
 	})
 	r.mutex.Lock()
-	if r.manifest.Schema.Version == set.manifest.Schema.Version && r.timestamp == previousTimestamp && now.timestamp >= r.minTimestamp {
+	if r.manifest.Schema.Version == set.manifest.Schema.Version && r.clock.CanUseTime(input.now, previousTime) {
 		deferred.resolution = resolved
 	}
 	if err != nil && !errors.Is(err, ErrInvalid) {

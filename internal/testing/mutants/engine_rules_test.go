@@ -50,17 +50,17 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a commit keeps a committed TTL clock",
-		"storage/region/manifest.go", "= raiseExpiryLimit(expiryLimit, manifest)", "= expiryLimit",
+		"storage/region/manifest.go", "durable.RaiseExpiryLimit(manifest)", "durable",
 		"storage/region", "StallsAfterARecordWithAnExpiryLimit",
 	},
 	{
 		"engine: a new owner writes at a committed TTL clock",
-		"storage/region/open.go", "r.expiryLimit = raiseExpiryLimit(r.expiryLimit, r.manifest)", "",
+		"storage/region/open.go", ".RaiseExpiryLimit(r.manifest)", "",
 		"storage/region", "StallsAfterARecordWithAnExpiryLimit",
 	},
 	{
-		"engine: the row of a pending write keeps its held TTL clock",
-		"storage/region/lagging_rows.go", "limitExpiry(reply.recordTimestamp, reply.expiryLimit)", "reply.recordTimestamp",
+		"engine: the row of a pending write keeps its frozen TTL clock",
+		"storage/region/lagging_rows.go", "reply.getRecordTime().GetExpiryTime()", "reply.recordTimestamp",
 		"storage/region", "StallsAfterARecordWithAnExpiryLimit",
 	},
 	{

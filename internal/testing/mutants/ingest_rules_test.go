@@ -65,22 +65,22 @@ var ingestionMutants = []mutant{
 	},
 	{
 		"ingestion: the commit advances the region's clock",
-		"storage/region/ingest.go", "manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit", "_ = now",
+		"storage/region/ingest.go", "now.StoreInManifest(manifest)", "_ = now",
 		"storage/region", "IngestionAdvances",
 	},
 	{
 		"ingestion: its timestamp is reserved",
-		"storage/region/clock.go", "r.minTimestamp = max(r.minTimestamp, nextTimestamp)", "",
+		"storage/region/clock.go", "r.clock.ReserveCellTimestamp(reserved)", "",
 		"storage/region", "IngestionReplacesNoWrite",
 	},
 	{
 		"ingestion: a clock repair aborts it",
-		"storage/region/ingest.go", "now.clockRepairCount != i.beginTime.clockRepairCount", "false",
+		"storage/region/ingest.go", "now.RepairCount != i.beginTime.RepairCount", "false",
 		"storage/region", "ClockRepairAbortsAnIngestion",
 	},
 	{
 		"ingestion: the region's clock passes that of restored files",
-		"storage/region/clock.go", "t.timestamp = max(t.timestamp, timestamp)", "",
+		"storage/regionclock/time.go", "t.Timestamp = max(t.Timestamp, timestamp)", "",
 		"storage/region", "RangeRestoredFromTheFuture",
 	},
 	{

@@ -118,7 +118,7 @@ var mutants = []mutant{
 	},
 	{
 		"a read waits until the TTL clock of an undecided record is stored",
-		"storage/region/stalled_clock.go", "maxExpiryDelay.Microseconds(), r.undecided.clock.getExpiryTime()", "maxExpiryDelay.Microseconds(), int64(0)",
+		"storage/region/expiry_advancer.go", "maxExpiryDelay.Microseconds(), r.undecided.clock.GetExpiryTime()", "maxExpiryDelay.Microseconds(), int64(0)",
 		"storage/region", "UndecidedRecordExpired",
 	},
 	{
@@ -198,7 +198,7 @@ var mutants = []mutant{
 	},
 	{
 		"a region clock in the future holds expiry",
-		"storage/region/clock.go", "isExpiryHeld || isInFuture(next.timestamp, clusterTime)", "isExpiryHeld",
+		"storage/regionclock/clock.go", "isExpiryFrozen || IsInFuture(next.Timestamp, clusterTime)", "isExpiryFrozen",
 		"storage/region", "ExpiryStaysHeld",
 	},
 	{

@@ -85,7 +85,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"the clone of a replay expires no cell by the current time",
-		"storage/region/replay_clock.go", "table.GetHoldsExpiry()", "false",
+		"storage/regionclock/clock.go", "table.GetHoldsExpiry()", "false",
 		"frontend/pointintime", "AppliesTheTargetsTTL",
 	},
 	{

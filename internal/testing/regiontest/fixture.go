@@ -21,6 +21,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // ErrFenced rejects the commit of a region's former owner.
@@ -55,7 +56,7 @@ type Region struct {
 	PromotionError error
 }
 
-// Clock is a region.Clock that takes its time from a wall clock.
+// Clock is a regionclock.Source that takes its time from a wall clock.
 type Clock struct {
 	clock.Clock
 	IsExpiryHeld atomic.Bool
@@ -65,13 +66,13 @@ type Clock struct {
 	CheckpointTime atomic.Int64
 }
 
-// ReadTime implements region.Clock.
+// ReadTime implements regionclock.Source.
 func (c *Clock) ReadTime() (int64, bool) { return c.GetMicroseconds(), c.IsExpiryHeld.Load() }
 
-// GetCheckpointTime implements region.Clock.
+// GetCheckpointTime implements regionclock.Source.
 func (c *Clock) GetCheckpointTime() int64 { return c.CheckpointTime.Load() }
 
-// GetErrorBounds implements region.Clock.
+// GetErrorBounds implements regionclock.Source.
 func (c *Clock) GetErrorBounds() (maxLag, maxLead time.Duration) {
 	return time.Duration(c.MaxLag.Load()), 0
 }
@@ -85,7 +86,7 @@ func NewFixture(config region.Config) *Fixture {
 		config.Files = f.Files
 	}
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 256<<20)
-	config.Clock = cmp.Or[region.Clock](config.Clock, &Clock{Clock: clock.System{}})
+	config.Clock = cmp.Or[regionclock.Source](config.Clock, &Clock{Clock: clock.System{}})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	f.config = config
 	f.startIncarnation()
