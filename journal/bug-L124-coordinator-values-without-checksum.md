@@ -10,4 +10,4 @@ Status: fixed.
 - **Rejected:** The log cannot restore the checksum: it lacks the entries before a received snapshot, and the values that a compaction has removed.
 - **Cost:** An intact database counts as damaged too. That takes a stop within about a second of catching up from far behind, a minute without a checkpoint, or a purge of the log's files since the checkpoint. With one more empty or absent coordinator, or with a single one, the start can wait for the operator. Deleting both checkpoint files accepts the values.
 - **Measured:** An independent model tester paused one of five coordinators for 135 s, and killed all five within 0.5 s of its return. It counted as damaged, and rejoined without an operator. With the leader's disk emptied too, the cluster waited for `declare-gone`, which the README lists under [H53](bug-H53-majority-waits-for-operator.md). It did not wait before the fix, or with the kill after 4 s. One of three that is paused so long rejoins as a learner, and was not affected.
-- **Suspected, and not run:** An intact database that counts as damaged offers no log. If the only other coordinator with a write has a rolled-back disk, that write could be lost. The README lists this under [L125](bug-L125-leader-trusts-received-database.md).
+- **Suspected, and not run:** An intact database that counts as damaged offers no log. If the only other coordinator with a write has a rolled-back disk, that write could be lost. It was real: [L270](bug-L270-unverified-log-beside-older-disk.md).

@@ -50,21 +50,21 @@ func (m *Member) passGate(ctx context.Context) (*instance, error) {
 
 // loadLog returns the log to offer, which is empty if the best one has damage. It fails, and
 // changes nothing, if the directory does not match the configuration.
-func (m *Member) loadLog() (log verifiedLog, damage string, err error) {
+func (m *Member) loadLog() (log verifiedLog, damage, err error) {
 	best, err := m.disk.readBestLog()
 	if err == nil {
 		log, err = m.disk.verifyLog(best)
 	}
 	if errors.Is(err, errDamagedDatabase) {
 		m.config.Logger.Warn("ignoring a damaged metastore database", "directory", best.directory, "error", err)
-		damage, err = err.Error(), nil
+		damage, err = err, nil
 	}
 	if err != nil {
-		return log, "", err
+		return log, nil, err
 	}
 	storedNames, names := listNames(log.identity.Coordinators), listNames(m.config.Coordinators)
 	if len(storedNames) > 0 && !slices.Equal(storedNames, names) {
-		return log, "", fmt.Errorf("%s belongs to a cluster with the coordinators %q, but %q are configured; correct --members or --data-dir: %w",
+		return log, nil, fmt.Errorf("%s belongs to a cluster with the coordinators %q, but %q are configured; correct --members or --data-dir: %w",
 			m.disk.directory, storedNames, names, metastore.ErrRejected)
 	}
 	if id := log.identity.ClusterID; id != 0 {
@@ -77,15 +77,22 @@ func (m *Member) loadLog() (log verifiedLog, damage string, err error) {
 }
 
 // startVoter offers log to the other slots until it can join or seed a group.
-func (m *Member) startVoter(ctx context.Context, log verifiedLog, damage string) (*instance, error) {
+func (m *Member) startVoter(ctx context.Context, log verifiedLog, damage error) (*instance, error) {
 	storedTerm, err := m.disk.readPromisedTerm()
 	if err != nil {
 		return nil, err
 	}
-	m.gate.setStopped(&pb.GateReport{
+	stopped := &pb.GateReport{
 		StopId: drawID(), LastTerm: log.lastTerm, LastIndex: log.lastIndex, CurrentTerm: max(log.currentTerm, storedTerm),
-		HasServed: m.disk.hasServed(), Bootstrap: m.config.Bootstrap, ClusterId: log.getClusterID(), Damage: damage,
-	})
+		HasServed: m.disk.hasServed(), Bootstrap: m.config.Bootstrap, ClusterId: log.getClusterID(),
+	}
+	if damage != nil {
+		stopped.Damage = damage.Error()
+	}
+	if stale, isStale := errors.AsType[staleCheckpointError](damage); isStale {
+		stopped.UnverifiedTerm, stopped.UnverifiedIndex = stale.log.findLastWrite()
+	}
+	m.gate.setStopped(stopped)
 	for interval := minPollInterval; ; interval = min(interval+time.Millisecond, maxPollInterval) {
 		answers := m.pollUntilLeader(ctx)
 		blockers, promisedTerm := answers.describeWait(), answers[m.slot].report.PromisedTerm

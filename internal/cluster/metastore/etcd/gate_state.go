@@ -53,6 +53,9 @@ func (m *Member) buildReport() *pb.GateReport {
 		report.RaftClusterId = uint64(voter.server.Cluster().ID())
 		report.HasLeader, report.IsLeader, report.IsServing = voter.hasLeader(), voter.isLeader(), m.IsReady()
 		report.ReachesMajority = voter.links.Load().reachesMajority
+		if voter.awaitsChecksum.Load() {
+			report.Damage = unverifiedDatabaseText
+		}
 		if database, identity := voter.checksums.getState(); database != nil {
 			report.TracksChecksum, report.ClusterId = true, &identity.ClusterID
 		}

@@ -58,6 +58,8 @@ type instance struct {
 	applyVerifier applyVerifier
 	// damage is set by stopIfDamaged.
 	damage atomic.Pointer[error]
+	// awaitsChecksum is set while no peer has confirmed a received database. Reads wait meanwhile.
+	awaitsChecksum atomic.Bool
 	// scrubExpiry is the uptime until which the last scrub counts as recent.
 	scrubExpiry                       atomic.Int64
 	scrubbed                          syncutil.Broadcast

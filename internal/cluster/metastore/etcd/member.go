@@ -147,11 +147,14 @@ func (m *Member) GetDiskImpairment() string {
 	return m.diskProbe.GetImpairment()
 }
 
-// GetImpairment is GetDiskImpairment, or else describes a full disk or an exhausted quota.
+// GetImpairment is GetDiskImpairment, or else describes a full disk, an unverified database or an exhausted quota.
 func (m *Member) GetImpairment() string {
 	impairment := m.GetDiskImpairment()
 	if impairment == "" && m.diskProbe.IsFull() {
 		return "its disk is full, or has under " + humanize.IBytes(minFreeDiskBytes) + " free"
+	}
+	if voter := m.voter.Load(); impairment == "" && voter != nil && voter.awaitsChecksum.Load() {
+		return unverifiedDatabaseText
 	}
 	if serving := m.serving.Load(); impairment == "" && serving != nil && (len(serving.server.Alarms()) > 0 || m.GetSizeBytes() >= quotaBytes) {
 		return "the metastore has reached its quota of " + humanize.IBytes(quotaBytes) + ", and accepts only deletions"

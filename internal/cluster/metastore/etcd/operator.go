@@ -23,7 +23,12 @@ func (p pollResult) buildStatus() *pb.ClusterStatus {
 		status.Coordinators = append(status.Coordinators,
 			&pb.CoordinatorStatus{Name: answer.coordinator.Name, PeerAddress: answer.coordinator.PeerAddress, Reachable: answer.err == nil})
 	}
-	if leader := p.findLeader(); leader != nil {
+	if leader := p.findLeader(); leader != nil && leader.report.Damage != "" {
+		status.Blockers = []string{leader.describeSlot("leads, but " + leader.report.Damage)}
+		for _, slot := range p.listSlots(isSilent) {
+			status.Blockers = append(status.Blockers, p[slot].describeSilence())
+		}
+	} else if leader != nil {
 		status.Leader = leader.coordinator.Name
 	} else if p.countSlots((*pb.GateReport).GetHasLeader) == 0 && p.isBlocked() {
 		status.Blockers, status.Proposal = p.describeWait(), p.buildProposal()
@@ -42,7 +47,7 @@ func (p pollResult) describeWait() (descriptions []string) {
 	for _, answer := range p {
 		switch report := answer.report; {
 		case isSilent(report):
-			descriptions = append(descriptions, answer.describeSlot("does not answer: "+answer.err.Error()))
+			descriptions = append(descriptions, answer.describeSilence())
 		case isRunning(report) && p.countSlots(isAnswered) >= p.getMajority():
 			descriptions = append(descriptions, answer.describeSlot("is starting, or has not stopped for the comparison of logs"))
 		case p.hasSeveralClusters() && report.GetClusterId() != 0:

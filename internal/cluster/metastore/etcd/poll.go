@@ -168,3 +168,5 @@ func (p pollResult) findLeader() (leader *answer) {
 func (a answer) describeSlot(reason string) string {
 	return fmt.Sprintf("%s at %s %s", a.coordinator.Name, a.coordinator.PeerAddress, reason)
 }
+
+func (a answer) describeSilence() string { return a.describeSlot("does not answer: " + a.err.Error()) }

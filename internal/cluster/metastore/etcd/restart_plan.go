@@ -49,7 +49,7 @@ func (p pollResult) planRestart() restartPlan {
 		if mayHaveServed || p.countSlots((*pb.GateReport).GetBootstrap) < len(p) {
 			return plan
 		}
-	case mayHaveServed && len(empty) > 1:
+	case mayHaveServed && len(empty) > 1, p.mayLackUnverifiedWrite():
 		plan.missingSlots = slices.Concat(silent, empty)
 	case p.isBareMajority() && !p.isUnblockedIntactMajority():
 		plan.missingSlots = silent
@@ -64,6 +64,18 @@ func (p pollResult) planRestart() restartPlan {
 		})
 	}
 	return plan
+}
+
+// mayLackUnverifiedWrite reports whether an acknowledged write may be only in a log that is not offered
+// because its checkpoint is stale. That disk is not faulty, so another one may be an older copy.
+func (p pollResult) mayLackUnverifiedWrite() bool {
+	isAheadOfAllLogs := func(unverified *pb.GateReport) bool {
+		return unverified.GetUnverifiedIndex() != 0 && p.countSlots(func(other *pb.GateReport) bool {
+			return cmp.Or(cmp.Compare(other.GetLastTerm(), unverified.UnverifiedTerm), cmp.Compare(other.GetLastIndex(), unverified.UnverifiedIndex)) >= 0
+		}) == 0
+	}
+	// More than a majority of other slots has two copies of each write.
+	return p.countSlots(isAheadOfAllLogs) > 0 && p.countSlots(isAnswered)-1 <= p.getMajority() && !p.isUnblockedIntactMajority()
 }
 
 // hasSeveralClusters can be true only for a member without a cluster id. To any other, a slot of another cluster is silent.

@@ -32,6 +32,9 @@ const (
 	scrubValidityFactor = 20
 )
 
+// unverifiedDatabaseText describes an instance while awaitsChecksum is set.
+const unverifiedDatabaseText = "its received metastore database is not verified: no coordinator that answers has the checksum"
+
 var (
 	errDatabaseReplaced = errors.New("a snapshot has replaced the database")
 	errForeignDatabase  = errors.New("the leader has the metastore of another cluster")
@@ -104,8 +107,7 @@ func (m *Member) followChanges(i *instance, database backend.Backend, scanned ke
 	})
 }
 
-// compareWithPeers verifies a received database. It trusts one for which no checksum can
-// exist: the leader runs a release before 0.5.0, or has itself just received its database.
+// compareWithPeers verifies a received database, also that of a leader: its sender may have had damage.
 func (m *Member) compareWithPeers(i *instance, received *keySpace) error {
 	isMatch := func(report *pb.GateReport) bool {
 		return i.isSameGroup(report) && report.Checksum != nil && *report.Checksum == received.checksum
@@ -113,7 +115,8 @@ func (m *Member) compareWithPeers(i *instance, received *keySpace) error {
 	request := m.newRequest()
 	request.ChecksumRevision = received.revision
 	answers := m.pollSlotsWith(i.ctx, request, isMatch)
-	if answers.countSlots(isMatch) > 0 {
+	isVerified := answers.countSlots(isMatch) > 0
+	if i.awaitsChecksum.Store(!isVerified); isVerified {
 		return nil
 	}
 	for _, answer := range answers {
@@ -121,9 +124,6 @@ func (m *Member) compareWithPeers(i *instance, received *keySpace) error {
 			return fmt.Errorf("the received database differs from that of %s: %w", answer.coordinator.Name,
 				received.requireChecksum(received.revision, *answer.report.Checksum))
 		}
-	}
-	if leader := answers.findLeader(); i.isLeader() || leader != nil && i.isSameGroup(leader.report) && !leader.report.TracksChecksum {
-		return nil
 	}
 	return fmt.Errorf("no coordinator has the checksum of revision %d", received.revision)
 }

@@ -67,7 +67,7 @@ func (d disk) verifyLog(log raftLog) (verifiedLog, error) {
 	if checkpoint.AppliedIndex < log.snapshotIndex {
 		extended, err := d.readLogFrom(log.directory, checkpoint.AppliedIndex)
 		if err != nil || extended.lastIndex != log.lastIndex || extended.getTerm(log.snapshotIndex) != log.snapshotTerm {
-			return verifiedLog{}, newStaleCheckpointError(log.directory, "a received snapshot")
+			return verifiedLog{}, staleCheckpointError{log, "a received snapshot"}
 		}
 		log.snapshotIndex, log.snapshotTerm, log.entries = extended.snapshotIndex, extended.snapshotTerm, extended.entries
 	}
@@ -84,17 +84,34 @@ func (d disk) verifyLog(log raftLog) (verifiedLog, error) {
 			return request.Compaction.GetRevision() > checkpoint.Revision
 		}
 		if scan.compactedRevision > checkpoint.Revision && slices.ContainsFunc(decodeRequests(log.entries), isCompaction) {
-			return verifiedLog{}, newStaleCheckpointError(log.directory, "a compaction")
+			return verifiedLog{}, staleCheckpointError{log, "a compaction"}
 		}
 		return verifiedLog{}, fmt.Errorf("%s: %w", log.directory, err)
 	}
 	return verifiedLog{log, path, checkpoint, scan.identity}, nil
 }
 
-// newStaleCheckpointError describes a member that stopped between cause and its next checkpoint.
+// staleCheckpointError describes a member that stopped between cause and its next checkpoint.
 // Its values may be intact, but nothing proves that, and a seed's values replace all other copies.
-func newStaleCheckpointError(directory, cause string) error {
-	return fmt.Errorf("%w, or cannot be verified: the checkpoint of %s precedes %s", errDamagedDatabase, directory, cause)
+type staleCheckpointError struct {
+	log   raftLog
+	cause string
+}
+
+func (e staleCheckpointError) Error() string {
+	return fmt.Sprintf("%v, or cannot be verified: the checkpoint of %s precedes %s", errDamagedDatabase, e.log.directory, e.cause)
+}
+
+func (staleCheckpointError) Unwrap() error { return errDamagedDatabase }
+
+// findLastWrite returns the position of the last transaction in the log, or else of its snapshot.
+func (l raftLog) findLastWrite() (term, index uint64) {
+	for _, entry := range slices.Backward(l.entries) {
+		if requests := decodeRequests([]*raftpb.Entry{entry}); len(requests) > 0 && requests[0].Txn != nil {
+			return entry.GetTerm(), entry.GetIndex()
+		}
+	}
+	return l.snapshotTerm, l.snapshotIndex
 }
 
 // verifyStructure is verifyLog for a database without a checkpoint, whose values it has to trust.
