@@ -81,11 +81,12 @@ func (s *Server) getImpairment(n *incarnation) string {
 // getLinkImpairment returns a description if every write of the server passes
 // through a relay, and otherwise "". The server works, but another owner costs less.
 func (s *Server) getLinkImpairment() string {
+	machineID := s.directory.GetServer(s.serverID).GetMachineId() // The registration may have replaced the configured one.
 	countPeers := func(state overlay.State) int {
 		addresses := s.peerNetwork.ListAddresses(state)
 		return placement.CountMachines(s.directory.ListServers(), func(peer *pb.Server) bool {
 			_, isListed := slices.BinarySearch(addresses, peer.PeerAddress)
-			return isListed && peer.MachineId != s.config.Record.MachineId
+			return isListed && peer.MachineId != machineID
 		})
 	}
 	if countPeers(overlay.StateRelayed) == 0 || countPeers(overlay.StateDirect) >= placement.ReplicaCount-1 {

@@ -24,6 +24,7 @@ const (
 	livePrefix          = "live/"
 	manifestPrefix      = "manifest/"
 	removedServerPrefix = "removed-server/"
+	registrationPrefix  = "registration/"
 	routePrefix         = "route/"
 	serverNamePrefix    = "server-name/"
 	serverPrefix        = "server/"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -69,6 +70,11 @@ func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb
 		registered.DiskIncarnation = previous.DiskIncarnation
 	}
 	txn := &Txn{}
+	if server.Incarnation == 0 && server.BootId != "" {
+		if err := s.adoptMachineID(ctx, registered, txn); err != nil {
+			return nil, nil, err
+		}
+	}
 	if previous == nil {
 		registered.Id = registered.Incarnation
 		binding.bindName(txn, registered.Id)
@@ -77,7 +83,7 @@ func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb
 		registered.DiskState = previous.DiskState
 		registered.HasFailedDisk = previous.HasFailedDisk && previous.ProcessId == server.ProcessId
 		registered.IsUnreachable = previous.IsUnreachable && previous.ProcessId == server.ProcessId
-		txn.Conditions = []*Condition{RequireRevision(binding.recordEntry.Key, binding.recordEntry.Revision)}
+		txn.Conditions = append(txn.Conditions, RequireRevision(binding.recordEntry.Key, binding.recordEntry.Revision))
 		if previous.Live {
 			addFence(txn, previous)
 		}
@@ -86,6 +92,21 @@ func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb
 	txn.Puts = append(txn.Puts, incarnation, NewPut(FormatKey(serverPrefix, registered.Id), registered), newLivePut(registered))
 	txn.Reads = []string{incarnation.Key}
 	return registered, txn, nil
+}
+
+// adoptMachineID gives server the machine id of the other servers with its boot id, as in containers on one
+// host. It makes txn conflict with their concurrent registrations, through one of 256 keys.
+func (s *Store) adoptMachineID(ctx context.Context, server *pb.Server, txn *Txn) error {
+	guard, err := GetEntry(ctx, s.kv, FormatKey(registrationPrefix, uint64(crc32.ChecksumIEEE([]byte(server.BootId))%256)))
+	if err != nil {
+		return err
+	}
+	txn.Conditions, txn.Puts = append(txn.Conditions, RequireRevision(guard.Key, guard.Revision)), append(txn.Puts, NewPut(guard.Key, &pb.Empty{}))
+	servers, err := s.ListServers(ctx)
+	if index := slices.IndexFunc(servers, func(other *pb.Server) bool { return other.BootId == server.BootId && other.Name != server.Name }); index >= 0 {
+		server.MachineId = servers[index].MachineId
+	}
+	return err
 }
 
 func newLivePut(server *pb.Server) *Entry {

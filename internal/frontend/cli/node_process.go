@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +28,7 @@ type nodeFlags struct {
 
 func (f *nodeFlags) addFlags(command *cobra.Command, peerPort, httpPort int) {
 	flags := command.Flags()
-	flags.StringVar(&f.name, "name", "", "name of this node, unique in the cluster (default: the host name)")
+	flags.StringVar(&f.name, "name", "", "name of this node, unique in the cluster (default: the host name; servers on one kernel share one)")
 	flags.StringVar(&f.machineID, "machine-id", "", "nodes with equal ids fail together (default: the host name)")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "directory of this node's data (required)")
 	flags.StringVar(&f.peerListen, "peer-listen", fmt.Sprint("127.0.0.1:", peerPort), "address for other nodes")
@@ -43,7 +45,9 @@ func (f *nodeFlags) addFlags(command *cobra.Command, peerPort, httpPort int) {
 // nodeProcess is what every node derives from its flags.
 type nodeProcess struct {
 	*nodeFlags
-	hostName    string
+	hostName string
+	// bootID identifies the running kernel. It is empty if --machine-id is given.
+	bootID      string
 	logger      *slog.Logger
 	clock       clock.Clock
 	credentials *security.Credentials
@@ -55,8 +59,15 @@ func (f *nodeFlags) newProcess(listenAddresses ...string) (*nodeProcess, error) 
 	if err != nil {
 		return nil, err
 	}
-	f.name, f.machineID = cmp.Or(f.name, hostName), cmp.Or(f.machineID, hostName)
 	process := &nodeProcess{nodeFlags: f, hostName: hostName, clock: clock.System{}}
+	if f.machineID == "" && runtime.GOOS == "linux" {
+		content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+		if err != nil {
+			return nil, fmt.Errorf("identify the machine; pass --machine-id instead: %w", err)
+		}
+		process.bootID = strings.TrimSpace(string(content))
+	}
+	f.name, f.machineID = cmp.Or(f.name, hostName), cmp.Or(f.machineID, hostName)
 	process.logger, err = f.newLogger()
 	if err != nil {
 		return nil, err

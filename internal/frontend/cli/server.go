@@ -75,7 +75,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	defer httpServer.Close()
 	node, err := server.Start(ctx, server.Config{
 		Record: &pb.Server{
-			Name: f.name, MachineId: f.machineID, Rack: f.rack,
+			Name: f.name, MachineId: f.machineID, BootId: process.bootID, Rack: f.rack,
 			ClientAddress: cmp.Or(f.advertise, process.getAdvertisedAddress(f.listen)),
 			PeerAddress:   cmp.Or(f.peerAdvertise, process.getAdvertisedAddress(f.peerListen)),
 			HttpAddress:   process.getAdvertisedAddress(f.httpListen),
