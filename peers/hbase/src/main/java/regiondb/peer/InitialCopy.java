@@ -3,9 +3,15 @@ package regiondb.peer;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.io.ImmutableBytesWritable;
 import org.apache.hadoop.hbase.mapreduce.CopyTable;
 import org.apache.hadoop.hbase.mapreduce.TableMapper;
@@ -35,6 +41,48 @@ public final class InitialCopy {
     }
   }
 
+  /** Refuses a target that would discard cells which the source keeps. */
+  static void checkFamilies(TableDescriptor source, TableDescriptor target) {
+    for (ColumnFamilyDescriptor expected : source.getColumnFamilies()) {
+      ColumnFamilyDescriptor actual = target.getColumnFamily(expected.getName());
+      if (actual == null
+          || actual.getMaxVersions() < expected.getMaxVersions()
+          || actual.getTimeToLive() < expected.getTimeToLive()
+          || actual.getTimeToLive() != HConstants.FOREVER
+              && actual.getMinVersions() < expected.getMinVersions()) {
+        throw new IllegalArgumentException(
+            ("TARGET=%s would discard cells: its family %s has %s, expected at least %s;"
+                    + " set them with regiondb table alter")
+                .formatted(
+                    target.getTableName(),
+                    expected.getNameAsString(),
+                    actual == null ? "no definition" : formatLimits(actual),
+                    formatLimits(expected)));
+      }
+    }
+  }
+
+  private static void checkFamilies(Configuration settings, String sourceName, String targetName)
+      throws IOException {
+    try (Connection sourceConnection = ConnectionFactory.createConnection(settings);
+        Connection targetConnection = CatchUp.openTargetConnection(settings);
+        Admin source = sourceConnection.getAdmin();
+        Admin target = targetConnection.getAdmin()) {
+      checkFamilies(
+          source.getDescriptor(TableName.valueOf(sourceName)),
+          target.getDescriptor(TableName.valueOf(targetName)));
+    }
+  }
+
+  private static String formatLimits(ColumnFamilyDescriptor family) {
+    int ttlSeconds = family.getTimeToLive();
+    return "--max-versions %d --min-versions %d --ttl %ds"
+        .formatted(
+            family.getMaxVersions(),
+            family.getMinVersions(),
+            ttlSeconds == HConstants.FOREVER ? 0 : ttlSeconds);
+  }
+
   /** Takes Hadoop's generic options and two table names. */
   public static void main(String[] commandLine) throws Exception {
     Configuration settings = HBaseConfiguration.create();
@@ -44,6 +92,7 @@ public final class InitialCopy {
     }
     checkTargetIsEmpty(settings, arguments[1]);
     CatchUp.prepareSource(settings, TableName.valueOf(arguments[0]));
+    checkFamilies(settings, arguments[0], arguments[1]);
     String[] copyArguments = {
       "--versions=" + Integer.MAX_VALUE,
       "--batch=" + CatchUp.PUT_CELL_COUNT,

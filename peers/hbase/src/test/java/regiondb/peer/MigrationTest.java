@@ -2,6 +2,7 @@ package regiondb.peer;
 
 import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
 
 import java.io.IOException;
@@ -14,9 +15,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.rules.TemporaryFolder;
@@ -51,6 +57,33 @@ public final class MigrationTest {
   @Test
   public void dividesRowAboveTheCellLimit() throws IOException {
     assertPutsFitLimits(MAX_MUTATION_CELL_COUNT + 1, 1);
+  }
+
+  @Test
+  public void refusesTargetWithLowerLimits() {
+    TableDescriptor source = buildTable(FAMILY, 3, 1, 100);
+    InitialCopy.checkFamilies(source, source);
+    InitialCopy.checkFamilies(source, buildTable(FAMILY, 4, 0, HConstants.FOREVER));
+    for (TableDescriptor target :
+        List.of(
+            buildTable(toBytes("other"), 3, 1, 100),
+            buildTable(FAMILY, 2, 1, 100),
+            buildTable(FAMILY, 3, 0, 200),
+            buildTable(FAMILY, 3, 1, 99))) {
+      assertThrows(IllegalArgumentException.class, () -> InitialCopy.checkFamilies(source, target));
+    }
+  }
+
+  private static TableDescriptor buildTable(
+      byte[] family, int maxVersions, int minVersions, int ttlSeconds) {
+    return TableDescriptorBuilder.newBuilder(TableName.valueOf("readings"))
+        .setColumnFamily(
+            ColumnFamilyDescriptorBuilder.newBuilder(family)
+                .setMaxVersions(maxVersions)
+                .setMinVersions(minVersions)
+                .setTimeToLive(ttlSeconds)
+                .build())
+        .build();
   }
 
   private static void assertPutsFitLimits(int cellCount, int valueBytes) throws IOException {
