@@ -1,6 +1,6 @@
 # H131: a torn write beside replaced disks needs an accepted loss
 
-Status: open. `TestTornWriteBesideReplacedDisksNeedsNoAcceptedLoss` is expected to fail.
+Status: limit. `TestTornWritesBesideAReplacedDiskNeedAnAcceptedLoss` asserts the wait. Since 0.6.0, a sole original disk causes it even without a torn write.
 
 - **Found by:** a model engineer, as the remainder of [H123](bug-H123-earlier-damage-blocks-later-log.md).
 - **Symptom:** All three processes of an open segment end. Before its recovery, one or two of their disks are replaced or declared gone. A power loss or a failed sync has torn a write on each other one, or a failed write has left a gap below later records, which is the cost of [L69](bug-L69-declaration-truncates-damaged-log.md). The regions wait for `--accept-data-loss`, which then drops nothing that was acknowledged.

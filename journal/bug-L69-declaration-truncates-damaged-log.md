@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Verified records above the gap are evidence of damage. A segment without an authoritative member then awaits its absent or replaced disks until the loss is accepted, unless two original copies lack the record and one of them has no later one. The assessment applies the same rule, so `status` proposes `--accept-data-loss` and the plain command is refused. The accepted loss ends the log at the gap, and is a discontinuity for change feeds.
 
-**Test.** `TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss`, and a mutant.
+**Test.** `TestGapInBothOriginalCopiesNeedsAnAcceptedLoss`, and a mutant.
 
 **Cost.** A torn or failed write that left such a gap needs the flag too, although nothing acknowledged is lost.

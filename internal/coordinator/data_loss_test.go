@@ -184,12 +184,26 @@ func TestAcceptedLossEndsTheWaitForReplacedDisks(t *testing.T) {
 	})
 }
 
-func TestTwoReplacedDisksRejoinWithoutAnOperator(t *testing.T) {
+func TestTwoReplacedDisksBesideARunningServerNeedNoOperator(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(_ *testing.T, f *fixture) {
 		f.writeFilesAndLog()
-		f.KillServer("server-1")
 		f.restartOnDisks([]string{"server-2", "server-3"}, nil)
+		f.waitUntilHealthy()
+		f.requireRows()
+	})
+}
+
+func TestSoleOriginalDiskAfterAFullStopNeedsAnAcceptedLoss(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		replacedNames := []string{"server-2", "server-3"}
+		f.KillServer("server-1")
+		f.restartOnDisks(replacedNames, nil)
 		f.StartServer("server-1")
+		time.Sleep(time.Minute)
+		f.requireProposal(true, replacedNames...)
+		require.ErrorContains(t, f.declareGone(false, replacedNames...), "Acknowledged writes can be lost")
+		require.NoError(t, f.declareGone(true, replacedNames...))
 		f.waitUntilHealthy()
 		f.requireRows()
 	})
@@ -241,6 +255,9 @@ func TestDeclarationDoesNotCountEmptyDisksAsCopies(t *testing.T) {
 				f.markGone("server-1")
 				time.Sleep(time.Minute)
 				f.StartServer("server-1")
+				time.Sleep(10 * time.Second)
+				f.requireProposal(true, "server-2", "server-3") // Its disk is the only original one.
+				require.NoError(t, f.declareGone(true, "server-2", "server-3"))
 				f.waitUntilHealthy()
 				f.requireRows()
 			})

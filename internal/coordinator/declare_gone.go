@@ -92,7 +92,7 @@ func (r *statusReporter) assessDeclaration(ctx context.Context, servers []*pb.Se
 			"that it should hold and that no server has.", servers[liveIndex].Name)
 	case copies.lostFileCount > 0 || copies.lostLogCount > 0:
 		proposal.Declaration.AcceptDataLoss = true
-		proposal.Consequence = fmt.Sprintf("Acknowledged writes can be lost: no other server has a copy of %s and of parts of %s.",
+		proposal.Consequence = fmt.Sprintf("Acknowledged writes can be lost: no other server has a copy of %s, or a verifiable copy of parts of %s.",
 			english.Plural(copies.lostFileCount, "file", ""), english.Plural(copies.lostLogCount, "log", ""))
 		if copies.lostLogCount > 0 {
 			proposal.Consequence += " Make sure that these servers are stopped, and not only unreachable: " +

@@ -115,15 +115,12 @@ type scannedEntry struct {
 	incarnation uint64
 	span        Range
 	offset      int64
-	// declaredEnd is the end position in the entry's header.
-	declaredEnd uint64
 }
 
 func listVerifiedEntries(data []byte, marker uint64) (entries []scannedEntry) {
 	for offset, found := range iterateEntries(data, marker) {
-		declaredEnd := found.getRange().End
 		found.records = verifyRecords(found.records, found.incarnation, found.position)
-		entries = append(entries, scannedEntry{found.incarnation, found.getRange(), int64(offset), declaredEnd})
+		entries = append(entries, scannedEntry{found.incarnation, found.getRange(), int64(offset)})
 	}
 	return entries
 }

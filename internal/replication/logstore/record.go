@@ -3,7 +3,6 @@ package logstore
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 )
 
 // RecordHeaderBytes is the size of a record without its payload.
@@ -87,17 +86,4 @@ func computeChecksum(encoded []byte, incarnation, position uint64) uint32 {
 func computeSalt(incarnation, position uint64) uint32 {
 	const multiplier = 0x9e3779b97f4a7c15
 	return uint32((incarnation*multiplier ^ position) * multiplier >> 32)
-}
-
-// recoverSalt runs the CRC backwards from the stored checksum of the record in encoded.
-func recoverSalt(encoded []byte) uint32 {
-	state := ^binary.LittleEndian.Uint32(encoded)
-	for _, value := range slices.Backward(encoded[4:]) {
-		for range 8 {
-			highBit := state >> 31
-			state = (state^highBit*crc32.Castagnoli)<<1 | highBit
-		}
-		state ^= uint32(value)
-	}
-	return ^state
 }

@@ -49,7 +49,7 @@ func (s *Store) findLostFiles(nonemptyFiles []*journalFile) (damages []fileDamag
 		} else {
 			file.creationTime, s.files = time.Now(), append(s.files, file)
 		}
-		damages = append(damages, fileDamage{file: file, sizeBytes: maxTruncatedBytes})
+		damages = append(damages, fileDamage{file: file})
 	}
 	return damages, err
 }

@@ -101,6 +101,14 @@ func TestIntactJournalHasNoUnverifiedEnd(t *testing.T) {
 	require.Empty(t, s.damage.items)
 }
 
+func TestJournalWithoutEndMarksIsUnverified(t *testing.T) {
+	s := newTestStore(t)
+	s.openSegments(1)
+	s.appendRecords(1, 3, 100)
+	s.removeEndMark()
+	require.Equal(t, []uint64{1}, s.restartAndListUnverifiedLogs())
+}
+
 func TestUnverifiedEndOutlastsItsFileUntilTheTruncation(t *testing.T) {
 	s := newTestStore(t)
 	s.openSegments(1)
@@ -120,12 +128,12 @@ func TestUnverifiedEndOutlastsItsFileUntilTheTruncation(t *testing.T) {
 		require.False(t, s.HasCopiedSinceExpiry())
 		require.Empty(t, s.inspectLog(1, false).Synced)
 		s.reopenStore(s.disk.Kill())
-		require.Equal(t, s.getEnd(1), s.inspectLog(1, true).UnverifiedEndPosition)
+		require.GreaterOrEqual(t, s.inspectLog(1, true).UnverifiedEndPosition, s.getEnd(1))
 	}
 
 	require.Contains(t, s.ListIncarnations(), uint64(1))
 	s.TruncateLog(probeIncarnation, math.MaxUint64)
-	s.TruncateLog(1, s.getEnd(1))
+	s.TruncateLog(1, math.MaxUint64)
 	require.NoError(t, s.ReclaimSpace(t.Context()))
 	require.Empty(t, s.damage.items)
 	require.Equal(t, []*journalFile{s.activeFile}, s.files)
@@ -173,17 +181,16 @@ func TestDamagedDamageRecordConcernsEveryOpenSegment(t *testing.T) {
 	require.Equal(t, []uint64{1}, s.restartAndListUnverifiedLogs())
 }
 
-func TestDamageWithinAnEntryConcernsOnlyItsLog(t *testing.T) {
+func TestDamageOfAnEntryConcernsEveryOpenSegment(t *testing.T) {
 	const secondLength = testEntryBytes + entryHeaderBytes - 4
 	for name, testCase := range map[string]struct {
-		offset       int64
-		data         []byte
-		expectedLogs []uint64
+		offset int64
+		data   []byte
 	}{
-		"record":                        {testEntryBytes + 80, make([]byte, 40), []uint64{1}},
-		"record and next header":        {testEntryBytes + 80, make([]byte, testEntryBytes), []uint64{1, 2, 3}},
-		"length that encloses an entry": {secondLength, binary.LittleEndian.AppendUint32(nil, 2*testEntryBytes-entryHeaderBytes), []uint64{1, 2, 3}},
-		"incarnation and position":      {testEntryBytes + markerBytes, bytes.Repeat([]byte{0xaa}, 16), []uint64{1, 2, 3}},
+		"record":                        {testEntryBytes + 80, make([]byte, 40)},
+		"record and next header":        {testEntryBytes + 80, make([]byte, testEntryBytes)},
+		"length that encloses an entry": {secondLength, binary.LittleEndian.AppendUint32(nil, 2*testEntryBytes-entryHeaderBytes)},
+		"incarnation and position":      {testEntryBytes + markerBytes, bytes.Repeat([]byte{0xaa}, 16)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestStore(t)
@@ -191,7 +198,7 @@ func TestDamageWithinAnEntryConcernsOnlyItsLog(t *testing.T) {
 			s.appendRecords(1, 2, 100)
 			s.appendRecords(2, 1, 100)
 			s.overwriteActiveFile(testCase.offset, testCase.data)
-			require.Equal(t, testCase.expectedLogs, s.restartAndListUnverifiedLogs())
+			require.Equal(t, []uint64{1, 2, 3}, s.restartAndListUnverifiedLogs())
 		})
 	}
 }

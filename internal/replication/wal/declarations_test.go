@@ -11,7 +11,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func (c *testCluster) declareGone(nodes ...*testNode) {
@@ -85,6 +84,9 @@ func TestAnswersFromThreeNewDisksDecideNothing(t *testing.T) {
 				c.requireAwaited(log.recoverLog(), c.nodes...)
 				c.restartNode(c.nodes[1], originalDisks[1])
 				time.Sleep(time.Second) // The former connection ends.
+				c.requireAwaited(log.recoverLog(), c.nodes[0], c.nodes[2])
+				c.restartNode(c.nodes[2], originalDisks[2])
+				time.Sleep(time.Second)
 				require.Len(c, log.requireRecovery(), 10)
 			})
 		})
@@ -124,14 +126,14 @@ func TestSpareThatIsListedAsAHolderIsNoCopy(t *testing.T) {
 	})
 }
 
-func TestGoneServerIsNotAwaitedBesideAnOriginalDisk(t *testing.T) {
+func TestGoneServerIsNotAwaitedBesideTwoOriginalDisks(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
 		log := c.startLog(c.nodes[0])
 		log.writeRecords(10, 100)
 		c.killNode(c.nodes[0])
 		c.fenceNode(c.nodes[0])
 		c.restartNode(c.nodes[1], nil)
-		c.restartNode(c.nodes[2], memfs.New())
+		c.restartNode(c.nodes[2], nil)
 		require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
 		c.requireAwaited(log.recoverLog(), c.nodes[0])
 		c.declareGone(c.nodes[0])
@@ -143,11 +145,9 @@ func TestGoneServerIsNotAwaitedBesideAnOriginalDisk(t *testing.T) {
 const testEntryBytes = 28 + logstore.RecordHeaderBytes + 100
 
 // crashAfterTenRecords stops all nodes after the returned log has acknowledged 10 entries.
-func (c *testCluster) crashAfterTenRecords() *testLog { return c.crashAfterRecords(10) }
-
-func (c *testCluster) crashAfterRecords(recordCount int) *testLog {
+func (c *testCluster) crashAfterTenRecords() *testLog {
 	log := c.startLog(c.nodes[0])
-	for range recordCount {
+	for range 10 {
 		log.writeRecords(1, 100)
 	}
 	for _, node := range c.nodes {
@@ -167,20 +167,17 @@ func (c *testCluster) crashWithDamagedRecord(recordIndex int, entryOffset int64)
 	return log
 }
 
-// crashWithZeroedEntry is crashWithDamagedRecord for an entry that reads as zeros.
-func (c *testCluster) crashWithZeroedEntry(recordIndex int64) *testLog {
-	log := c.crashAfterTenRecords()
-	c.zeroJournal(c.nodes[0], recordIndex*testEntryBytes, testEntryBytes)
-	c.startNode(c.nodes[0])
-	return log
-}
-
-// The entry is zeroed, so that the later records are its only evidence.
-func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
+// The sole disk has dropped its last write, and looks intact.
+func TestSoleOriginalDiskNeedsAnAcceptedLoss(t *testing.T) {
+	crashWithRevertedEntry := func(c *testCluster) *testLog {
+		log := c.crashAfterTenRecords()
+		c.revertTenthEntry(c.nodes[0])
+		c.startNode(c.nodes[0])
+		return log
+	}
 	t.Run("gone servers", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			c.ignoresUnattributedDamage = true
-			log := c.crashWithZeroedEntry(3)
+			log := crashWithRevertedEntry(c)
 			c.declareGone(c.nodes[1:]...)
 			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
 			copyCount, err := CountRemainingCopies(c.Context(), c.coordinator, log.incarnation, func(serverID uint64) bool { return serverID != c.nodes[0].record.Id })
@@ -192,8 +189,7 @@ func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	})
 	t.Run("replaced disks", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			c.ignoresUnattributedDamage = true
-			log := c.crashWithZeroedEntry(3)
+			log := crashWithRevertedEntry(c)
 			accepted := Acceptance{MaxIncarnation: math.MaxUint64}
 			for _, node := range c.nodes[1:] {
 				node.disk = memfs.New()
@@ -211,40 +207,34 @@ func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	})
 }
 
-func TestDamagedLastEntryOfTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
+// crashWithTwoDamagedDisks applies damage to the first two nodes of a log with 10 records, and
+// restarts them. It requires that the third is awaited although it is declared gone, and that no record is lost.
+func (c *testCluster) crashWithTwoDamagedDisks(damage func(*testNode)) {
+	log := c.crashAfterTenRecords()
+	for _, node := range c.nodes[:2] {
+		damage(node)
+		c.startNode(node)
+	}
+	c.declareGone(c.nodes[2])
+	c.requireAwaited(log.recoverLog(), c.nodes[2])
+	c.startNode(c.nodes[2])
+	require.Len(c, log.requireRecovery(), 10)
+}
+
+// The entry is zeroed, so that the later records are its only evidence.
+func TestGapInBothOriginalCopiesNeedsAnAcceptedLoss(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
-		log := c.crashWithDamagedRecord(9, 80)
-		c.declareGone(c.nodes[1:]...)
-		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
-		c.startNode(c.nodes[1])
-		require.Len(c, log.requireRecovery(), 10)
+		c.ignoresUnattributedDamage = true
+		c.crashWithTwoDamagedDisks(func(node *testNode) { c.zeroJournal(node, 3*testEntryBytes, testEntryBytes) })
 	})
 }
 
 func TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss(t *testing.T) {
 	for entryOffset := range int64(24) { // The marker, the incarnation and the position.
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashWithDamagedRecord(9, entryOffset)
-			c.declareGone(c.nodes[1:]...)
-			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
-			c.startNode(c.nodes[1])
-			require.Len(c, log.requireRecovery(), 10)
+			c.crashWithTwoDamagedDisks(func(node *testNode) { c.corruptJournal(node, 9*testEntryBytes+entryOffset) })
 		})
 	}
-}
-
-func TestFirstEntryWithoutItsHeaderNeedsAnAcceptedLoss(t *testing.T) {
-	runCluster(t, 3, 1, func(c *testCluster) {
-		log := c.crashAfterRecords(1)
-		for entryOffset := range int64(28) {
-			c.corruptJournal(c.nodes[0], entryOffset)
-		}
-		c.startNode(c.nodes[0])
-		c.declareGone(c.nodes[1:]...)
-		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
-		c.startNode(c.nodes[1])
-		require.Len(c, log.requireRecovery(), 1)
-	})
 }
 
 func TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss(t *testing.T) {
@@ -287,39 +277,19 @@ func TestTornLastEntryBesideAnIntactCopyNeedsNoAcceptedLoss(t *testing.T) {
 func TestZeroedLastEntryNeedsAnAcceptedLoss(t *testing.T) {
 	for _, zeroed := range []struct{ offset, sizeBytes int64 }{{9 * testEntryBytes, testEntryBytes}, {9 * testEntryBytes, 512}, {9*testEntryBytes + 8, 60}, {0, 4096}} {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashAfterTenRecords()
-			c.zeroJournal(c.nodes[0], zeroed.offset, zeroed.sizeBytes)
-			c.startNode(c.nodes[0])
-			c.declareGone(c.nodes[1:]...)
-			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
-			c.startNode(c.nodes[1])
-			require.Len(c, log.requireRecovery(), 10)
+			c.crashWithTwoDamagedDisks(func(node *testNode) { c.zeroJournal(node, zeroed.offset, zeroed.sizeBytes) })
 		})
 	}
-}
-
-func TestRevertedLastEntryNeedsAnAcceptedLoss(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runCluster(t, 3, 1, func(c *testCluster) {
-		log := c.crashAfterTenRecords()
-		c.revertTenthEntry(c.nodes[0])
-		c.startNode(c.nodes[0])
-		c.declareGone(c.nodes[1:]...)
-		openbug.RequireCorrect(c, log.recoverLog() != nil, "the log was recovered without its last acknowledged record")
-	})
 }
 
 func TestPlainDeclarationRecordsNoLoss(t *testing.T) {
-	for goneCount := 1; goneCount <= 2; goneCount++ {
-		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashAfterTenRecords()
-			for _, node := range c.nodes[goneCount:] {
-				c.startNode(node)
-			}
-			c.declareGone(c.nodes[:goneCount]...)
-			require.Len(c, log.requireRecovery(), 10)
-			require.False(c, hasAcceptedLoss(log.getStoredState()))
-			require.True(c, log.getStoredState().HasUnconfirmedEnd)
-		})
-	}
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.crashAfterTenRecords()
+		c.startNode(c.nodes[1])
+		c.startNode(c.nodes[2])
+		c.declareGone(c.nodes[0])
+		require.Len(c, log.requireRecovery(), 10)
+		require.False(c, hasAcceptedLoss(log.getStoredState()))
+		require.True(c, log.getStoredState().HasUnconfirmedEnd)
+	})
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -8,19 +9,22 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestEarlierJournalDamageBlocksNoLaterLog(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
-		earlierLog := c.crashWithZeroedEntry(9)
-		c.startNode(c.nodes[1])
-		c.startNode(c.nodes[2])
+		earlierLog := c.crashAfterTenRecords()
+		c.zeroJournal(c.nodes[0], 9*testEntryBytes, testEntryBytes)
+		c.zeroJournal(c.nodes[1], 9*testEntryBytes, testEntryBytes)
+		for _, node := range c.nodes {
+			c.startNode(node)
+		}
 		require.Len(c, earlierLog.requireRecovery(), 10)
 
 		laterLog := c.crashAfterTenRecords()
 		c.startNode(c.nodes[0])
-		c.declareGone(c.nodes[1:]...)
+		c.startNode(c.nodes[1])
+		c.declareGone(c.nodes[2])
 		time.Sleep(time.Second) // The connections of the earlier recovery end.
 		require.Len(c, laterLog.requireRecovery(), 10)
 	})
@@ -40,10 +44,12 @@ func TestEarlierJournalDamageBlocksNoLaterSegmentWithoutDiskIDs(t *testing.T) {
 			require.NoError(c, err)
 		}
 		updateMembers(func(member *pb.SegmentReplica) { member.DiskId = 0 })
-		c.zeroJournal(damaged, 10*testEntryBytes, testEntryBytes) // the end mark
-		c.startNode(damaged)
-		c.declareGone(c.nodes[1:]...)
-		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+		for _, node := range c.nodes[:2] {
+			c.zeroJournal(node, 10*testEntryBytes, testEntryBytes) // the end mark
+			c.startNode(node)
+		}
+		c.declareGone(c.nodes[2])
+		c.requireAwaited(log.recoverLog(), c.nodes[2])
 
 		updateMembers(func(member *pb.SegmentReplica) {
 			if member.ServerId == damaged.record.Id {
@@ -56,23 +62,20 @@ func TestEarlierJournalDamageBlocksNoLaterSegmentWithoutDiskIDs(t *testing.T) {
 	})
 }
 
-func TestTornWriteBesideReplacedDisksNeedsNoAcceptedLoss(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+// An acknowledged write with a zeroed sector leaves the same disks.
+func TestTornWritesBesideAReplacedDiskNeedAnAcceptedLoss(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
-		log := c.startLog(c.nodes[0])
-		log.writeRecords(10, 100)
-		c.nodes[0].delaySyncs(func() time.Duration { return time.Second })
-		require.NoError(c, log.appendRecord(20_000))
-		time.Sleep(10 * time.Millisecond)
-		for _, node := range c.nodes {
-			c.cutPower(node)
+		log := c.crashAfterTenRecords()
+		for _, node := range c.nodes[:2] {
+			c.zeroJournal(node, 10*testEntryBytes, testEntryBytes) // The next write has torn the end mark.
 		}
-		c.nodes[1].disk, c.nodes[2].disk = memfs.New(), memfs.New()
+		c.nodes[2].disk = memfs.New()
 		for _, node := range c.nodes {
 			c.startNode(node)
 		}
-		require.NotZero(c, c.nodes[0].tornProcessCount)
-		openbug.RequireCorrect(c, log.recoverLog() == nil, "the log awaits an accepted loss because of a write that was never acknowledged")
+		c.requireAwaited(log.recoverLog(), c.nodes[2])
+		_, err := DropMissingRecords(c.Context(), c.coordinator, log.incarnation, Acceptance{ServerIDs: []uint64{c.nodes[2].record.Id}, MaxIncarnation: math.MaxUint64})
+		require.NoError(c, err)
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }

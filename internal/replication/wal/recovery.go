@@ -51,8 +51,8 @@ func RecoverDuringFence(ctx context.Context, environment Environment, incarnatio
 // idempotent and safe to run concurrently. After an error, call it again; an
 // *AwaitError names the servers that it needs.
 //
-// A server that is declared gone is not awaited if another one answers from its
-// original disk. Records that no server can supply are dropped only under an accepted
+// A server that is declared gone is not awaited if the two others answer from their
+// original disks. Records that no server can supply are dropped only under an accepted
 // loss, also from a log that is already final.
 func FinalizeLog(ctx context.Context, environment Environment, incarnation uint64) error {
 	state, _, err := environment.recoverLog(ctx, incarnation, Acceptance{})

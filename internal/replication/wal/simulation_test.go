@@ -109,8 +109,8 @@ func (s *simulation) checkLog(log *testLog) {
 	require.Equal(s, sequences, log.requireRecovery())
 }
 
-// listAwaitableServers returns the servers with a new disk in each open segment of log that has no
-// undamaged disk. A torn or failed write cannot be told from a damaged acknowledged one, so recovery
+// listAwaitableServers returns the servers with a new disk in each open segment of log that has one original
+// disk, or no undamaged one. A torn or failed write cannot be told from a damaged acknowledged one, so recovery
 // must await these servers. It must still find every acknowledged record once their loss is accepted.
 func (s *simulation) listAwaitableServers(log *testLog) (serverIDs []uint64) {
 	state := log.getStoredState()
@@ -125,7 +125,7 @@ func (s *simulation) listAwaitableServers(log *testLog) (serverIDs []uint64) {
 				hasUndamagedDisk = true
 			}
 		}
-		if !hasUndamagedDisk || len(replacedIDs) == 2 && len(gapNodes) > 0 { // A sole copy may have lost the gap.
+		if !hasUndamagedDisk || len(replacedIDs) == 2 {
 			serverIDs = append(serverIDs, replacedIDs...)
 		}
 	}

@@ -266,8 +266,8 @@ func (r *tailRecovery) waitUntilDecided() error {
 // A registered process that answers is authoritative: it has every record that the
 // segment acknowledged, and its seal prevents further ones. Any other process
 // may run on an old or empty disk, so without an authoritative one all three must answer.
-// One of them must do so from its original disk, unless an operator accepted the loss.
-// The same acceptance is needed to end the log at a gap that another disk may fill.
+// Two of them must do so from their original disks, unless an operator accepted the loss.
+// The same acceptance is needed to end the log at a gap that the third disk may fill.
 // No answer can add to a complete copy of an undecided tail.
 func (r *tailRecovery) listAwaitedServers() (awaited []uint64) {
 	if r.findEnd() == r.endLimit {
@@ -281,7 +281,7 @@ func (r *tailRecovery) listAwaitedServers() (awaited []uint64) {
 		blocking := slices.DeleteFunc(slices.Clone(serverIDs), func(serverID uint64) bool { return r.hasAnswered(serverID) || r.declared.isGone[serverID] })
 		if !r.hasOriginalCopy(segment) {
 			blocking = r.listUnacceptedServers(r.declared, serverIDs)
-		} else if r.mayLackDamagedRecord(segment) {
+		} else if len(blocking) == 0 && r.mayLackDamagedRecord(segment) {
 			originalIDs := r.listOriginalServers(segment)
 			blocking = slices.DeleteFunc(r.listUnacceptedServers(r.declared, serverIDs), func(serverID uint64) bool { return slices.Contains(originalIDs, serverID) })
 		}
@@ -311,25 +311,21 @@ func (r *tailRecovery) listOriginalServers(segment *pb.OpenSegment) []uint64 {
 	}))
 }
 
-// mayLackDamagedRecord reports whether the answers have records or unverified entries above a gap that an absent
-// disk of segment may fill. A restarted store omits a damaged record from its inventory, as it does a torn write.
-// The gap counts as a torn write if two original copies lack the record and one of them has nothing above its last record.
+// mayLackDamagedRecord reports whether an absent disk of segment may have a record that the answers lack.
+// No check of a sole original copy finds that it has dropped its last write, or is an older copy.
+// Of two, one must have no sign of damage: a restarted store omits a damaged record, as it does a torn write.
 func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
-	gap := r.findGap(r.state.ClosedPosition)
-	hasLaterRecords := func(serverID uint64) bool {
-		return slices.ContainsFunc(r.inventories[serverID].Synced, func(span logstore.Range) bool { return span.Start > gap })
-	}
 	originalIDs := r.listOriginalServers(segment)
 	if len(originalIDs) == len(segment.Replicas) || slices.ContainsFunc(segment.Replicas, r.isAuthoritative) {
 		return false
 	}
+	gap := r.findGap(r.state.ClosedPosition)
 	isIntact := func(serverID uint64) bool {
-		// In a file of release 0.4.0, an unverified end is a lower bound: it may have had records beyond the other copies.
-		verifiedEnd := min(gap, r.inventories[serverID].Synced.FindGap(r.state.ClosedPosition))
-		hasUnverifiedEntry := r.inventories[serverID].UnverifiedEndPosition > verifiedEnd
-		return !hasLaterRecords(serverID) && !hasUnverifiedEntry && !slices.Contains(r.corruptIDs, serverID)
+		inventory := r.inventories[serverID]
+		hasLaterRecords := slices.ContainsFunc(inventory.Synced, func(span logstore.Range) bool { return span.Start > gap })
+		return !hasLaterRecords && inventory.UnverifiedEndPosition == 0 && !slices.Contains(r.corruptIDs, serverID)
 	}
-	return len(originalIDs) == 1 && slices.ContainsFunc(r.listAnswered(), hasLaterRecords) || !slices.ContainsFunc(originalIDs, isIntact)
+	return len(originalIDs) < 2 || !slices.ContainsFunc(originalIDs, isIntact)
 }
 
 // listLackingServers returns the members of the open segments that have answered from other disks, or with a corrupt copy.

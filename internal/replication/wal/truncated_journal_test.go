@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,10 +48,11 @@ func TestTruncatedJournalsNeedAnAcceptedLoss(t *testing.T) {
 		journalSizes  []int
 		hasEndMarkTag bool
 	}{
-		"at the end of an entry": {[]int{4 * testEntryBytes}, true},
-		"to 0 bytes":             {[]int{0}, true},
-		"in different entries":   {[]int{4*testEntryBytes + 80, 7*testEntryBytes + 80}, true},
-		"of release 0.4.0":       {[]int{4*testEntryBytes + 80, 7*testEntryBytes + 80}, false},
+		"at the end of an entry":                   {[]int{4 * testEntryBytes, 7 * testEntryBytes}, true},
+		"to 0 bytes":                               {[]int{0, 0}, true},
+		"in different entries":                     {[]int{4*testEntryBytes + 80, 7*testEntryBytes + 80}, true},
+		"of release 0.4.0, at the end of an entry": {[]int{4 * testEntryBytes, 7 * testEntryBytes}, false},
+		"of release 0.4.0":                         {[]int{4*testEntryBytes + 80, 7*testEntryBytes + 80}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, 1, func(c *testCluster) {
@@ -85,10 +87,12 @@ func TestPartialCopyHidesNoTruncatedJournal(t *testing.T) {
 		require.NoError(c, err)
 		require.NoError(c, copies.sendCopy(c.Context(), truncated.record.Id, &logstore.Inventory{}, log.positions[4], chunk.Records))
 		c.killNode(c.nodes[1])
-		c.fenceNode(c.nodes[1])
+		c.truncateJournal(c.nodes[1], 4*testEntryBytes)
+		c.startNode(c.nodes[1])
+		time.Sleep(time.Second) // The former connection ends.
 
-		c.declareGone(c.nodes[1:]...)
-		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+		c.declareGone(c.nodes[2])
+		c.requireAwaited(log.recoverLog(), c.nodes[2])
 		c.startNode(c.nodes[2])
 		require.Len(c, log.requireRecovery(), 10)
 	})
@@ -96,15 +100,11 @@ func TestPartialCopyHidesNoTruncatedJournal(t *testing.T) {
 
 func TestMissingJournalFileNeedsAnAcceptedLoss(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
-		log, damaged := c.crashAfterTenRecords(), c.nodes[0]
-		names, err := damaged.disk.ListDirectory(testDirectory)
-		require.NoError(c, err)
-		require.NoError(c, damaged.disk.RemoveFile(testDirectory+"/"+names[0]))
-		c.startNode(damaged)
-		c.declareGone(c.nodes[1:]...)
-		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
-		c.startNode(c.nodes[2])
-		require.Len(c, log.requireRecovery(), 10)
+		c.crashWithTwoDamagedDisks(func(node *testNode) {
+			names, err := node.disk.ListDirectory(testDirectory)
+			require.NoError(c, err)
+			require.NoError(c, node.disk.RemoveFile(testDirectory+"/"+names[0]))
+		})
 	})
 }
 

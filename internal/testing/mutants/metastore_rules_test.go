@@ -25,12 +25,12 @@ var metastoreMutants = []mutant{
 	},
 	{
 		"metastore: a snapshot after the checkpoint is not trusted",
-		"cluster/metastore/etcd/verified_log.go", `verifiedLog{}, newStaleCheckpointError(log.directory, "a received snapshot")`, "d.verifyStructure(log)",
+		"cluster/metastore/etcd/verified_log.go", `verifiedLog{}, staleCheckpointError{log, "a received snapshot"}`, "d.verifyStructure(log)",
 		"cluster/metastore/etcd", "DatabaseBeyondItsCheckpoint",
 	},
 	{
 		"metastore: a compaction after the checkpoint is not trusted",
-		"cluster/metastore/etcd/verified_log.go", `verifiedLog{}, newStaleCheckpointError(log.directory, "a compaction")`, "d.verifyStructure(log)",
+		"cluster/metastore/etcd/verified_log.go", `verifiedLog{}, staleCheckpointError{log, "a compaction"}`, "d.verifyStructure(log)",
 		"cluster/metastore/etcd", "DatabaseBeyondItsCheckpoint",
 	},
 	{
@@ -77,6 +77,21 @@ var metastoreMutants = []mutant{
 		"metastore: a leader verifies its database before an admission",
 		"cluster/metastore/etcd/admission.go", "voter := m.voter.Load(); voter != nil {", "voter := m.voter.Load(); false {",
 		"cluster/metastore/etcd", "DamagedLeaderAdmitsNoLearner",
+	},
+	{
+		"metastore: a leader verifies the database that it has received",
+		"cluster/metastore/etcd/verification.go", "answers.countSlots(isMatch) > 0", "answers.countSlots(isMatch) > 0 || i.isLeader()",
+		"cluster/metastore/etcd", "LeaderTrustsNoDamagedDatabase",
+	},
+	{
+		"metastore: no group starts from a log that lacks the last write of an unverified one",
+		"cluster/metastore/etcd/restart_plan.go", ", p.mayLackUnverifiedWrite():", ":",
+		"cluster/metastore/etcd", "UnverifiedLogWithTheOnlyCopy",
+	},
+	{
+		"metastore: concurrent registrations on one kernel get one machine id",
+		"cluster/metastore/servers.go", ", RequireRevision(guard.Key, guard.Revision))", ")",
+		"cluster/metastore", "ConcurrentRegistrationsShare",
 	},
 	{
 		"metastore: a learner verifies the database that it receives",

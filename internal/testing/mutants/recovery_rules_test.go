@@ -14,29 +14,24 @@ var recoveryMutants = []mutant{
 		"replication/wal", "LongTailWithTwoCopiesOfItsEnd",
 	},
 	{
-		"an unverified last entry of the sole copy needs an accepted loss",
-		"replication/wal/tail.go", "UnverifiedEndPosition > verifiedEnd", "UnverifiedEndPosition > verifiedEnd && false",
-		"replication/wal", "DamagedLastEntry",
+		"a sole original disk needs an accepted loss",
+		"replication/wal/tail.go", "len(originalIDs) < 2 ||", "",
+		"replication/wal", "SoleOriginalDisk",
 	},
 	{
 		"an unverified last entry of both remaining copies needs an accepted loss",
-		"replication/wal/tail.go", "UnverifiedEndPosition > verifiedEnd", "UnverifiedEndPosition > verifiedEnd && len(originalIDs) == 1",
+		"replication/wal/tail.go", "inventory.UnverifiedEndPosition == 0", "true",
 		"replication/wal", "DamagedOnTwoDisks",
 	},
 	{
-		"a damaged copy that is shorter than another is not intact",
-		"replication/wal/tail.go", "UnverifiedEndPosition > verifiedEnd", "UnverifiedEndPosition > max(gap, verifiedEnd)",
+		"a journal file without end marks is unverified",
+		"replication/logstore/unverified.go", "uint16(file.marker) == endMarkTag && countDamagedBytes(data, entries) == 0", "uint16(file.marker) != endMarkTag || countDamagedBytes(data, entries) == 0",
 		"replication/wal", "TruncatedJournals",
 	},
 	{
 		"a journal file that ends with an entry is damaged",
 		"replication/logstore/unverified.go", "int64(len(data)) + maxTruncatedBytes", "int64(len(data))",
 		"replication/wal", "TruncatedJournals",
-	},
-	{
-		"no partial copy passes the unverified end of a truncated journal",
-		"replication/logstore/unverified.go", "maxTruncatedBytes = 1 << 40", "maxTruncatedBytes = markerBytes",
-		"replication/wal", "PartialCopyHidesNoTruncatedJournal",
 	},
 	{
 		"the processes of other servers keep no unverified end",
@@ -47,11 +42,6 @@ var recoveryMutants = []mutant{
 		"a member without a disk id keeps the unverified end of its server",
 		"replication/wal/state.go", "member.DiskId == 0 || member.DiskId == diskID", "member.DiskId == diskID",
 		"replication/wal", "NoLaterSegmentWithoutDiskIDs",
-	},
-	{
-		"a record after a damaged entry header is an unverified end",
-		"replication/logstore/unverified.go", "range damage.orphans {", "range damage.orphans[:0] {",
-		"replication/logstore", "DamagedHeaderHidesNoLastEntry",
 	},
 	{
 		"the file of an unverified end stays until the damage record is synced",
@@ -79,24 +69,9 @@ var recoveryMutants = []mutant{
 		"coordinator", "RegionWithoutFilesAwaits",
 	},
 	{
-		"damage that names no log is an unverified end of each open one",
-		"replication/logstore/unverified.go", "if unattributedBytes > 0 {", "if false {",
+		"damage is an unverified end of each open log",
+		"replication/logstore/unverified.go", "if hasNewDamage {", "if hasNewDamage && false {",
 		"replication/wal", "ZeroedLastEntry",
-	},
-	{
-		"the size of damage that names no log bounds no unverified end",
-		"replication/logstore/unverified.go", "start.position+maxTruncatedBytes", "start.position+uint64(unattributedBytes)",
-		"replication/logstore", "DamageRecordLowersNoUnverifiedEnd",
-	},
-	{
-		"a damage record whose header names an open log concerns every log",
-		"replication/logstore/unverified.go", "orphan.salt == computeSalt(probeIncarnation, 0)", "false",
-		"replication/logstore", "DamageRecordLowersNoUnverifiedEnd",
-	},
-	{
-		"a record at the start of an open segment is an unverified end",
-		"replication/logstore/unverified.go", "logPosition{replica.Incarnation, replica.ClosedPosition}", "logPosition{replica.Incarnation, replica.ClosedPosition + 1}",
-		"replication/logstore", "DamagedHeaderHidesNoLastEntry",
 	},
 	{
 		"attributed damage concerns no later process",
@@ -114,16 +89,6 @@ var recoveryMutants = []mutant{
 		"replication/logstore", "UnverifiedEndOutlastsItsFile",
 	},
 	{
-		"only an entry that continues a log confines its damage",
-		"replication/logstore/unverified.go", "slices.Contains(expectedStarts, logPosition{damaged.incarnation, damaged.span.End})", "true",
-		"replication/logstore", "DamagedDamageRecord",
-	},
-	{
-		"only an entry that ends at the next marker confines its damage",
-		"replication/logstore/unverified.go", "markerPattern) == int(found.declaredEnd-found.span.Start)", "markerPattern) >= 0",
-		"replication/logstore", "DamageWithinAnEntry",
-	},
-	{
 		"a file without its marker is unwritten only if it begins with a former entry",
 		"replication/logstore/unverified.go", "len(entries) == 0 && isUnwritten(data)", "len(entries) == 0",
 		"replication/logstore", "RecycledFileIsUndamaged",
@@ -136,7 +101,7 @@ var recoveryMutants = []mutant{
 	{
 		"a gap below verified records needs an accepted loss",
 		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
-		"replication/wal", "GapInTheOnlyOriginalCopy",
+		"replication/wal", "GapInBothOriginalCopies",
 	},
 	{
 		"a tail with one live copy is copied",

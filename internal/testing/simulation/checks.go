@@ -70,7 +70,7 @@ func (s *simulation) checkRepair() {
 		}
 	}
 	require.NoError(s.t, s.SpawnNode(s.t.Context(), nodes...))
-	s.returnAwaitedDisks()
+	s.acceptLossOfAwaitedDisks()
 	require.Equal(s.t, expectedRows, s.scanTable())
 }
 

@@ -8,10 +8,12 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
@@ -80,11 +82,11 @@ func (c *cluster) readDiskID(disk *memfs.FS) uint64 {
 	return identity.ID
 }
 
-// listAwaitableDisks returns by server the replaced disks of each open segment whose other disks are
-// all torn or corrupt since the segment's processes began. A torn write cannot be told from a damaged
+// listAwaitableDisks returns by server the replaced disks of each open segment with one original disk,
+// or whose other disks are all torn or corrupt since the segment's processes began. A torn write cannot be told from a damaged
 // acknowledged one, so recovery may await them.
 func (s *simulation) listAwaitableDisks() map[string]*memfs.FS {
-	if len(s.tornProcessIDs) == 0 || len(s.formerDisks) == 0 {
+	if len(s.formerDisks) == 0 {
 		return nil
 	}
 	disks := map[string]*memfs.FS{}
@@ -105,19 +107,39 @@ func (s *simulation) listAwaitableDisks() map[string]*memfs.FS {
 				tornCount++
 			}
 		}
-		if tornCount > 0 && len(replaced)+tornCount == len(segment.Replicas) {
+		if len(replaced) == 2 || tornCount > 0 && len(replaced)+tornCount == len(segment.Replicas) {
 			maps.Copy(disks, replaced)
 		}
 	}
 	return disks
 }
 
-// returnAwaitedDisks does what the status asks of an operator if a segment of listAwaitableDisks stays open.
-func (s *simulation) returnAwaitedDisks() {
+// waitForAwaitedDisks returns the result of listAwaitableDisks for the segments that stay open.
+func (s *simulation) waitForAwaitedDisks() map[string]*memfs.FS {
 	disks := s.listAwaitableDisks()
 	for deadline := time.Now().Add(diskReturnDelay); len(disks) > 0 && time.Now().Before(deadline); disks = s.listAwaitableDisks() {
 		time.Sleep(diskReturnDelay / 10)
 	}
+	return disks
+}
+
+// acceptLossOfAwaitedDisks ends that wait without the disks, so the remaining ones must have every row.
+func (s *simulation) acceptLossOfAwaitedDisks() {
+	err := s.retryUntil(repairTimeout, time.Second, func() error {
+		names := slices.Sorted(maps.Keys(s.waitForAwaitedDisks()))
+		if len(names) == 0 {
+			return nil
+		}
+		s.load.RecordEvent("accept_data_loss", strings.Join(names, ","))
+		_, err := s.client.DeclareGone(s.t.Context(), client.Declaration{Names: names, AcceptDataLoss: true})
+		return err
+	})
+	require.NoError(s.t, err)
+}
+
+// returnAwaitedDisks ends that wait by bringing the disks back.
+func (s *simulation) returnAwaitedDisks() {
+	disks := s.waitForAwaitedDisks()
 	for _, name := range slices.Sorted(maps.Keys(disks)) {
 		s.load.RecordEvent("return_disk", name)
 		require.NoError(s.t, s.KillNode(name))
