@@ -87,7 +87,7 @@ func (a *admin) executeMove(ctx context.Context, request *pb.AdminRequest, move 
 		if err != nil {
 			return err
 		}
-		return a.transitions.moveRegion(ctx, planner, region, target, "requested by an operator")
+		return a.transitions.moveRegion(ctx, planner, region, target, "requested by a client")
 	})
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func (a *admin) executeSplit(ctx context.Context, request *pb.AdminRequest, key 
 		if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil {
 			return err
 		}
-		return a.transitions.splitRegion(ctx, region.Route, &pb.SplitRegionRequest{SplitKey: key}, "requested by an operator")
+		return a.transitions.splitRegion(ctx, region.Route, &pb.SplitRegionRequest{SplitKey: key}, "requested by a client")
 	})
 	if err != nil {
 		return err

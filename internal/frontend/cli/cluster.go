@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,6 +93,9 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 			defer cancel()
 			options.Directory, options.Relay, options.Racks = f.directory, !direct, localcluster.NameRacks(int(rackCount))
+			if err := checkFixedOptions(command, options); err != nil {
+				return err
+			}
 			cluster, err := localcluster.StartCluster(ctx, options)
 			if err != nil {
 				return err
@@ -99,8 +105,9 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 				command.PrintErrf("warning: --servers is %d, but the cluster in %s has %d; cluster add-server adds one\n",
 					options.ServerCount, f.directory, len(seeds))
 			}
-			fmt.Fprintf(output, "export REGIONDB_CLUSTER=%s\n", strings.Join(seeds[:3], ","))
-			first := cluster.ListNodes()[0]
+			fmt.Fprintf(output, "export REGIONDB_CLUSTER=%s\n", strings.Join(seeds[:min(3, len(seeds))], ","))
+			nodes := cluster.ListNodes()
+			first := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Address == seeds[0] })]
 			if certificates := cluster.GetCertificateDirectory(); certificates != "" {
 				scheme = "https"
 				fmt.Fprintf(output, "export REGIONDB_CERTS=%s\n", shellescape.Quote(certificates))
@@ -120,4 +127,30 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 	flags.BoolVar(&options.TLS, "tls", false, "create certificates in DIR/certs and require them on every port")
 	flags.BoolVar(&direct, "direct", false, "connect nodes without the relay: faster writes, but isolate is unavailable")
 	return command
+}
+
+// checkFixedOptions refuses a flag that contradicts how the existing cluster in options.Directory was created.
+func checkFixedOptions(command *cobra.Command, options localcluster.Options) error {
+	existing, err := localcluster.LoadCluster(options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	stored := existing.GetOptions()
+	for _, option := range []struct {
+		flagName      string
+		given, stored any
+	}{
+		{"coordinators", options.CoordinatorCount, stored.CoordinatorCount},
+		{"racks", len(options.Racks), len(stored.Racks)},
+		{"tls", options.TLS, stored.TLS},
+		{"direct", !options.Relay, !stored.Relay},
+	} {
+		if command.Flags().Changed(option.flagName) && option.given != option.stored {
+			return fmt.Errorf("--%s is %v, but the cluster in %s was created with %v; omit the flag, or use another --dir",
+				option.flagName, option.given, options.Directory, option.stored)
+		}
+	}
+	return nil
 }

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/localclustertest"
 )
@@ -37,7 +39,10 @@ func TestClientCommandsOverTLS(t *testing.T) {
 	t.Setenv("REGIONDB_CLUSTER", strings.Join(cluster.GetSeeds(), ","))
 	t.Setenv("REGIONDB_CERTS", cluster.GetCertificateDirectory())
 	require.JSONEq(t, `{"compaction_paused":false,"balancer_paused":true}`, requireSuccess(t, "settings --balancer-paused --json"))
-	t.Run("tables", checkTableCommands)
+	administrator, err := cluster.OpenClient()
+	require.NoError(t, err)
+	defer administrator.Close()
+	t.Run("tables", func(t *testing.T) { checkTableCommands(t, administrator) })
 	t.Run("rows", checkRowCommands)
 	t.Run("count and aggregate", checkAggregateCommands)
 	t.Run("destructive commands", checkDestructiveCommands)
@@ -59,7 +64,7 @@ func checkKilledServer(t *testing.T, clusterDirectory string) {
 	require.Regexp(t, owner+` .* - +dead`, requireSuccess(t, "status"))
 }
 
-func checkTableCommands(t *testing.T) {
+func checkTableCommands(t *testing.T, cluster *client.Client) {
 	require.Equal(t, "[]\n", requireSuccess(t, "table list --json"))
 	requireSuccess(t, "table create tariffs --family a,b --ttl 1h")
 	requireFailure(t, "table create tariffs --family a", "exists")
@@ -71,6 +76,21 @@ func checkTableCommands(t *testing.T) {
 	requireFailure(t, "put tariffs r b:q=1", `"b"`)
 	requireSuccess(t, "table drop tariffs")
 	requireFailure(t, "get tariffs r", "table not found")
+
+	requireFailure(t, "table create totals --family total:sum", "pass --aggregator")
+	requireFailure(t, "table create totals --family total --aggregator mean", "mean")
+	requireSuccess(t, "table create totals --family total --aggregator sum --ttl 10y --change-retention 3d")
+	requireFailure(t, "table alter totals --family peak:max", "pass --aggregator")
+	requireFailure(t, "table alter totals --family total --aggregator max", "aggregator")
+	requireSuccess(t, "table alter totals --family plain")
+	require.Regexp(t, `retention: 3d.*total \(versions: 1, ttl: 10y, aggregator: sum\)`, requireSuccess(t, "table list"))
+	requireSuccess(t, "put totals r plain:q=8-bytes!")
+	_, err := cluster.Table("totals").Mutate(t.Context(), client.NewMutation([]byte("r")).AddToCell("total", "q", time.Now().UnixMilli()*1000, -500))
+	require.NoError(t, err)
+	require.Regexp(t, `plain:q=8-bytes! .*\n  total:q=-500 `, requireSuccess(t, "get totals r"))
+	require.Contains(t, requireSuccess(t, "scan totals"), "total:q=-500 ")
+	require.Contains(t, requireSuccess(t, "scan totals --hex"), "=fffffffffffffe0c ")
+	requireSuccess(t, "table drop totals")
 }
 
 func checkRowCommands(t *testing.T) {

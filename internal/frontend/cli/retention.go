@@ -59,6 +59,18 @@ func (d *longDuration) String() string {
 	}
 }
 
+// formatLongDuration returns text that longDuration.Set reads, in years or days if they are whole.
+func formatLongDuration(duration time.Duration) string {
+	switch {
+	case duration%(365*day) == 0:
+		return fmt.Sprintf("%dy", duration/(365*day))
+	case duration%day == 0:
+		return fmt.Sprintf("%dd", duration/day)
+	default:
+		return duration.String()
+	}
+}
+
 func (d *longDuration) Type() string { return "duration" }
 
 // describeDroppedCells returns "" only if it found that family has no cell.

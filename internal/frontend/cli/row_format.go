@@ -1,6 +1,11 @@
 package cli
 
 import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,10 +20,35 @@ const microsecondLayout = "2006-01-02T15:04:05.000000Z"
 type rowFormat struct {
 	*byteNotation
 	isJSON *bool
+	// listFamilies describes the table at its first call.
+	listFamilies func() ([]client.Family, error)
 }
 
 func addRowFormatFlags(command *cobra.Command) rowFormat {
-	return rowFormat{addNotationFlag(command), addJSONFlag(command)}
+	return rowFormat{byteNotation: addNotationFlag(command), isJSON: addJSONFlag(command)}
+}
+
+// bindTable returns the format for the rows of table.
+func (f rowFormat) bindTable(ctx context.Context, table *client.Table) rowFormat {
+	f.listFamilies = sync.OnceValues(func() ([]client.Family, error) {
+		info, err := table.DescribeLastKnown(ctx)
+		return info.Families, err
+	})
+	return f
+}
+
+// formatValue returns the integer of an aggregate family in decimal, unless the notation is hexadecimal.
+func (f rowFormat) formatValue(cell client.Cell) (string, error) {
+	if len(cell.Value) != 8 || f.isHex {
+		return f.formatBytes(cell.Value), nil
+	}
+	families, err := f.listFamilies()
+	if slices.ContainsFunc(families, func(family client.Family) bool {
+		return family.Name == string(cell.Family) && family.Aggregator != client.AggregatorNone
+	}) {
+		return strconv.FormatInt(int64(binary.BigEndian.Uint64(cell.Value)), 10), nil
+	}
+	return f.formatBytes(cell.Value), err
 }
 
 func (f rowFormat) printRow(output printer, row client.Row) error {
@@ -39,7 +69,11 @@ func (f rowFormat) printRow(output printer, row client.Row) error {
 		if index == 0 || cell.Timestamp != row.Cells[index-1].Timestamp {
 			timeText = time.UnixMicro(cell.Timestamp).UTC().AppendFormat(timeText[:0], microsecondLayout)
 		}
-		for _, part := range [...]string{"  ", escapeText(string(cell.Family)), ":", f.formatBytes(cell.Qualifier), "=", f.formatBytes(cell.Value), "  @"} {
+		value, err := f.formatValue(cell)
+		if err != nil {
+			return err
+		}
+		for _, part := range [...]string{"  ", escapeText(string(cell.Family)), ":", f.formatBytes(cell.Qualifier), "=", value, "  @"} {
 			text = append(text, part...)
 		}
 		text = append(append(text, timeText...), '\n')

@@ -54,6 +54,7 @@ func newGetCommand() *cobra.Command {
 			return err
 		}
 		table := run.client.Table(arguments[0])
+		format := format.bindTable(run.ctx, table)
 		if !*shouldExplain {
 			row, err := table.Get(run.ctx, key, selection)
 			if err != nil {
@@ -86,7 +87,9 @@ func newScanCommand() *cobra.Command {
 			return err
 		}
 		options.Selection = selection
-		for row, err := range run.client.Table(arguments[0]).WithRowReuse().Scan(run.ctx, keys, options) {
+		table := run.client.Table(arguments[0]).WithRowReuse()
+		format := format.bindTable(run.ctx, table)
+		for row, err := range table.Scan(run.ctx, keys, options) {
 			err = cmp.Or(err, format.printRow(run.printer, row))
 			if err != nil {
 				return err

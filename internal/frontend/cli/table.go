@@ -43,6 +43,7 @@ type familyFlags struct {
 	maxVersions int
 	minVersions int
 	ttl         time.Duration
+	aggregator  string
 }
 
 func addFamilyFlags(command *cobra.Command) *familyFlags {
@@ -51,13 +52,22 @@ func addFamilyFlags(command *cobra.Command) *familyFlags {
 	flags.IntVar(&families.maxVersions, "max-versions", 1, "versions kept per column; 0 keeps all")
 	flags.Var((*longDuration)(&families.ttl), "ttl", "age at which a version expires, such as 12h, 90d, 6w or 7y; 0 keeps it")
 	flags.IntVar(&families.minVersions, "min-versions", 0, "newest versions per column that --ttl does not expire")
+	flags.StringVar(&families.aggregator, "aggregator", "", "make new families aggregate families with this `FUNCTION`: sum, min or max")
 	return families
+}
+
+// checkNewFamily refuses a name that no FAMILY:QUALIFIER argument could address.
+func checkNewFamily(family client.Family) error {
+	if strings.Contains(family.Name, ":") {
+		return fmt.Errorf("--family %.64q contains a colon, which ends the family in FAMILY:QUALIFIER; for an aggregate family, pass --aggregator", family.Name)
+	}
+	return nil
 }
 
 func (f *familyFlags) listFamilies() []client.Family {
 	var families []client.Family
 	for _, name := range f.names {
-		families = append(families, client.Family{Name: name, MaxVersions: f.maxVersions, TTL: f.ttl, MinVersions: f.minVersions})
+		families = append(families, client.Family{Name: name, MaxVersions: f.maxVersions, TTL: f.ttl, MinVersions: f.minVersions, Aggregator: client.Aggregator(f.aggregator)})
 	}
 	return families
 }
@@ -95,6 +105,11 @@ func newTableCreateCommand() *cobra.Command {
 		spec := client.TableSpec{Name: arguments[0], Families: families.listFamilies(), Attributes: getAttributes(), ChangeRetention: *retention}
 		if len(spec.Families) == 0 {
 			return errors.New("expected at least one --family")
+		}
+		for _, family := range spec.Families {
+			if err := checkNewFamily(family); err != nil {
+				return err
+			}
 		}
 		if *splitsPath != "" {
 			spec.SplitKeys, err = readSplitKeys(*splitsPath, notation)
@@ -162,12 +177,18 @@ func newTableAlterCommand() *cobra.Command {
 		if len(families.names) == 0 && (hasMaxVersions || hasMinVersions || hasTTL) {
 			families.names = slices.Sorted(maps.Keys(existing))
 		}
+		if len(families.names) == 0 && families.aggregator != "" {
+			return client.TableChange{}, errors.New("--aggregator needs a --family")
+		}
 		change := client.TableChange{DropFamilies: *dropped, SetAttributes: getAttributes()}
 		if command.Flags().Changed("change-retention") {
 			change.ChangeRetention = retention
 		}
 		for _, family := range families.listFamilies() {
 			old, found := existing[family.Name]
+			if err := checkNewFamily(family); err != nil && !found {
+				return change, err
+			}
 			if found && !hasMaxVersions {
 				family.MaxVersions = old.MaxVersions
 			}
@@ -227,7 +248,7 @@ func describeFamily(family client.Family) string {
 		maxVersions = strconv.Itoa(family.MaxVersions)
 	}
 	if family.TTL > 0 {
-		ttl = family.TTL.String()
+		ttl = formatLongDuration(family.TTL)
 	}
 	if family.MinVersions > 0 {
 		ttl += ", min versions: " + strconv.Itoa(family.MinVersions)
@@ -265,7 +286,7 @@ func newTableListCommand() *cobra.Command {
 				label += " (deletion protection)"
 			}
 			if table.ChangeRetention > 0 {
-				label += fmt.Sprintf(" (change retention: %v)", table.ChangeRetention)
+				label += fmt.Sprintf(" (change retention: %s)", formatLongDuration(table.ChangeRetention))
 			}
 			if table.IsFollower {
 				label += " (read-only copy)"

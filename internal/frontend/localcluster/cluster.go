@@ -19,7 +19,7 @@ import (
 )
 
 // Options describe a cluster. When StartCluster restarts one, it keeps the stored
-// options, except the executables, Detach and Gateway.
+// options, except the executables, Detach, Gateway and a MemoryMiB other than zero.
 type Options struct {
 	Directory string `json:"-"`
 	// Executable is the regiondb binary; the default is the running program.
@@ -81,6 +81,9 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster.description.Store(existing)
+	if err := cluster.setMemoryBudget(options.MemoryMiB); err != nil {
+		return nil, err
+	}
 	err = cluster.startAll(ctx)
 	if err == nil && options.Gateway {
 		err = cluster.startGateway(ctx)
@@ -165,7 +168,20 @@ func (c *Cluster) startAll(ctx context.Context) error {
 		return err
 	}
 	current := c.description.Load()
-	names := listNames(append(current.listNodes(RoleCoordinator), current.listNodes(RoleServer)...))
+	names, serverNames := listNames(current.listNodes(RoleCoordinator)), listNames(current.listNodes(RoleServer))
+	if current.Bootstrapped {
+		err := c.spawnNodes(ctx, names...)
+		if err == nil {
+			err = c.WaitUntilHealthy(ctx, names...)
+		}
+		if err == nil {
+			serverNames, err = c.selectRegisteredServers(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	names = append(names, serverNames...)
 	if err := c.spawnNodes(ctx, names...); err != nil {
 		return err
 	}
