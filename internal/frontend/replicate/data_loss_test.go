@@ -21,18 +21,18 @@ func TestRefusedDataLossKeepsTheReplication(t *testing.T) {
 	})
 }
 
-// recoverWithoutTwoServers kills all servers, restarts two of them beside a new one, and declares the others gone.
-func (f *fixture) recoverWithoutTwoServers() {
+// recoverWithoutOneServer kills all servers, restarts all but one beside a new one, and declares that one gone.
+func (f *fixture) recoverWithoutOneServer() {
 	time.Sleep(time.Second)
 	names := slices.Sorted(maps.Keys(f.source.Servers))
 	for _, name := range names {
 		f.source.KillServer(name)
 	}
-	for _, name := range append(names[2:], "added") {
+	for _, name := range append(names[1:], "added") {
 		f.source.StartServer(name)
 	}
 	time.Sleep(30 * time.Second)
-	_, err := f.source.client.DeclareGone(f.Context(), client.Declaration{Names: names[:2]})
+	_, err := f.source.client.DeclareGone(f.Context(), client.Declaration{Names: names[:1]})
 	require.NoError(f, err)
 }
 
@@ -44,7 +44,7 @@ func TestProtectedCopyPassesADeletionInTheUnconfirmedTimesOfAnotherRegion(t *tes
 		f.deleteRow("0")
 		f.putRow(f.source.table, "0", "day 3")
 		f.deleteRow("8")
-		f.recoverWithoutTwoServers()
+		f.recoverWithoutOneServer()
 		f.putRow(f.source.table, "4", "day 4")
 		require.NoError(f, f.runOnce())
 		f.requireEqualTables()
@@ -56,7 +56,7 @@ func TestProtectedCopyStillRefusesADeletionOfEveryRowBeforeADeclaration(t *testi
 		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
 		f.protectCopy()
 		f.deleteRow("0")
-		f.recoverWithoutTwoServers()
+		f.recoverWithoutOneServer()
 		f.putRow(f.source.table, "4", "after the deletion")
 		require.ErrorContains(f, f.runOnce(), "deletion_protection")
 		require.Len(f, f.scanRows(f.destination.table), 1)
