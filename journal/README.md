@@ -88,6 +88,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 ## Network and clients
 
 - [Control messages use frames, not gRPC](control-over-frames.md)
+- [Rows belong to the caller](row-ownership.md)
 - [The cost of one unbatched request](rpc-read-path.md)
 - [How many processors a node uses](processor-share.md)
 - [The CPU time of an idle node](idle-cost.md)
