@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/suspects"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -157,6 +158,9 @@ func (r *router) loadBatch(ctx context.Context, request *pb.LoadRoutesRequest) e
 func (r *router) applyBatch(request *pb.LoadRoutesRequest, update *pb.RouteUpdate) error {
 	if err := r.network.adoptCluster(update.ClusterId); err != nil {
 		return err
+	}
+	if clusterversion.Version(update.ClusterVersion) < clusterversion.Oldest {
+		return rpc.Errorf(rpc.CodeInvalid, "the cluster runs below cluster version 3; %s", clusterversion.UpgradeStep)
 	}
 	r.prefersSeeds.Store(false)
 	return r.updateCache(func(next *locationCache) error {

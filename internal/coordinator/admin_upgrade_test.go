@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -19,9 +20,9 @@ import (
 func TestFinalizationNeedsEveryNodeAndKeepsEarlierReleasesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		earlierServer := "server-2"
-		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: clusterversion.V1, ConfigureServer: func(config *server.Config) {
+		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: clusterversion.V3, ConfigureServer: func(config *server.Config) {
 			if config.Record.Name == earlierServer {
-				config.Record.Version = clusterversion.GetV1NodeVersion()
+				config.Record.Version = &pb.NodeVersion{Release: "0.5.0", MinClusterVersion: 1, MaxClusterVersion: 3}
 			}
 		}})
 		administrator := cluster.OpenClient()
@@ -30,12 +31,12 @@ func TestFinalizationNeedsEveryNodeAndKeepsEarlierReleasesOut(t *testing.T) {
 			require.ErrorContains(t, administrator.FinalizeUpgrade(t.Context()), expectedCause)
 			status, err := administrator.GetStatus(t.Context())
 			require.NoError(t, err)
-			require.EqualValues(t, clusterversion.V1, status.ClusterVersion)
+			require.EqualValues(t, clusterversion.V3, status.ClusterVersion)
 		}
-		requireRefusal("server-2 has release 0.3.0, which does not support cluster version 4")
+		requireRefusal("server-2 has release 0.5.0, which does not support cluster version 4")
 		require.NoError(t, cluster.StopServer("server-2"))
 		time.Sleep(time.Second)
-		requireRefusal("server-2 has release 0.3.0, which does not support cluster version 4, and is down")
+		requireRefusal("server-2 has release 0.5.0, which does not support cluster version 4, and is down")
 
 		earlierServer = ""
 		cluster.StartServer("server-2")
@@ -55,7 +56,7 @@ func TestFinalizationNeedsEveryNodeAndKeepsEarlierReleasesOut(t *testing.T) {
 
 		earlierServer = "server-2"
 		cluster.SpawnServer("server-2")
-		require.ErrorContains(t, cluster.AwaitServer("server-2"), "server-2 has release 0.3.0, which does not support cluster version 4")
+		require.ErrorContains(t, cluster.AwaitServer("server-2"), "server-2 has release 0.5.0, which does not support cluster version 4")
 	})
 }
 
@@ -107,7 +108,7 @@ func TestFinalizationWaitsForEveryServer(t *testing.T) {
 		for _, delayedServer := range []string{"server-1", "server-2", "server-3", "server-4"} {
 			t.Run(name+", "+delayedServer, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: clusterversion.V2})
+					cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: clusterversion.V3})
 					administrator := cluster.OpenClient()
 					time.Sleep(time.Second)
 					cluster.DelayLinks(delayedServer, []string{"coordinator-1", "coordinator-2", "coordinator-3"}, 50*time.Millisecond)

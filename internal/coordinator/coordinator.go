@@ -153,7 +153,7 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		// A coordinator that grants no leases would still count toward the majority that a failover needs.
 		c.cancel(fmt.Errorf("coordinator %s has lost its lease slot; make sure that no other process has its --name: %w", config.Name, grantor.Run(ctx)))
 	}
-	for _, run := range []func(context.Context){c.timeKeeper.Run, runGrantor, c.monitor.Run, c.followMetastore, c.followLeadership} {
+	for _, run := range []func(context.Context){c.timeKeeper.Run, runGrantor, c.monitor.Run, c.followMetastore, c.ensureSupportedVersion, c.followLeadership} {
 		c.loops.Go(func() { run(c.ctx) })
 	}
 	return c, nil
@@ -188,8 +188,8 @@ func (c *Coordinator) Close() {
 // GetCatalog returns this coordinator's copy of the catalog.
 func (c *Coordinator) GetCatalog() *catalog.Snapshot { return c.tracker.getCatalog() }
 
-// GetClusterVersion returns the version in the catalog. It is V1 until the
-// metastore has been read, which precedes every term of leadership.
+// GetClusterVersion returns the version in the catalog. It is the oldest supported
+// one until the metastore has been read, which precedes every term of leadership.
 func (c *Coordinator) GetClusterVersion() clusterversion.Version {
 	return c.tracker.getClusterVersion()
 }
@@ -217,7 +217,7 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 			c.waitForLeadership(termCtx, false)
 			cancel()
 		})
-		if c.tracker.mirror.Sync(termCtx) == nil {
+		if c.tracker.mirror.Sync(termCtx) == nil && c.tracker.waitUntil(termCtx, c.tracker.hasSupportedVersion) == nil {
 			leader := newLeader(termCtx, c)
 			c.leader.Store(leader)
 			leader.runTerm()

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -66,8 +66,7 @@ func (p *ownerProbes) startProbes(planned []metastore.Region) {
 func (p *ownerProbes) callOwner(incarnation uint64, probe *ownerProbe) {
 	ctx, cancel := context.WithTimeout(p.tasks.ctx, unreachableTimeout)
 	defer cancel()
-	// Every release answers this, also while it starts, and so before it has fenced its predecessor.
-	identity, err := callServer(ctx, p.caller, incarnation, rpc.Procedure[*pb.Empty, *pb.ProcessIdentity]{Method: rpc.MethodProbeProcess}.Call, &pb.Empty{})
+	identity, err := callServer(ctx, p.caller, incarnation, lease.ProbeProcess.Call, &pb.Empty{})
 	owner, _ := p.caller.tracker.getLiveServer(incarnation)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -146,7 +146,7 @@ func (c clusterView) listFiles(serverID uint64) (files []*pb.StoredFile) {
 func (t *tracker) getCatalog() *catalog.Snapshot { return t.catalog.GetSnapshot() }
 
 func (t *tracker) getClusterVersion() clusterversion.Version {
-	return clusterversion.Get(t.catalog.GetSnapshot().GetSettings())
+	return max(clusterversion.Oldest, clusterversion.Get(t.catalog.GetSnapshot().GetSettings()))
 }
 
 // getLiveServer returns the server of incarnation and a context that ends at its fence, or

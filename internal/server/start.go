@@ -15,6 +15,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/background"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
@@ -35,6 +36,7 @@ const (
 	defaultEngineBytes  = 512 << 20
 	defaultRequestBytes = 192 << 20
 	joinWarningInterval = 5 * time.Second
+	releaseCheckTimeout = time.Second
 )
 
 // Start joins the cluster and returns a server that accepts requests. It waits
@@ -179,17 +181,28 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	return record, nil
 }
 
-// waitForClusterID logs the cause for as long as no coordinator answers.
+// waitForClusterID logs the cause for as long as no coordinator answers. It also waits until
+// the coordinators have raised a cluster that was stopped below the oldest version.
 func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, joinWarningInterval)
 		clusterID, version, err := s.metastore.InitializeCluster(attemptContext, clusterversion.Latest)
 		cancel()
-		s.version.Raise(version)
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return clusterID, err
+		switch {
+		case err == nil && version >= clusterversion.Oldest:
+			s.version.Raise(version)
+			return clusterID, nil
+		case err == nil:
+			clock.Sleep(ctx, retryInterval)
+		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
+			s.logger.Warn("waiting for the coordinators", "error", err)
+		default:
+			return 0, err
 		}
-		s.logger.Warn("waiting for the coordinators", "error", err)
+		err = metastore.CheckRunningCluster(ctx, s.config.PeerNetwork, s.coordinatorDirectory.GetAddresses(), releaseCheckTimeout, s.logger)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return 0, err
+		}
 	}
 }
 

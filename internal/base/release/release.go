@@ -10,6 +10,6 @@ type ClusterVersion uint32
 
 // The oldest and the newest cluster version that this binary supports.
 const (
-	MinClusterVersion ClusterVersion = 1
+	MinClusterVersion ClusterVersion = 3
 	MaxClusterVersion ClusterVersion = 4
 )

@@ -233,6 +233,6 @@ func (s *Service) getCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
 func (s *Service) newUpdate(snapshot *Snapshot, routes map[uint64][]byte) *pb.RouteUpdate {
 	return &pb.RouteUpdate{
 		ClusterId: s.config.ClusterID, Version: snapshot.version, Routes: routes, Servers: snapshot.listReducedServers(),
-		ClusterVersion: uint32(clusterversion.Get(snapshot.GetSettings())),
+		ClusterVersion: uint32(max(clusterversion.Oldest, clusterversion.Get(snapshot.GetSettings()))),
 	}
 }

@@ -85,7 +85,8 @@ func DecodeValue(entry *Entry, message proto.Message) error {
 
 func unmarshalValue(entry *Entry, message proto.Message) error {
 	if (entry.Key == settingsKey || entry.Key == clusterIDKey) && len(entry.Value) > 0 {
-		if err := clusterversion.CheckSupport("this node", clusterversion.GetOwnVersion(), clusterversion.Version(entry.Value[0])); err != nil {
+		// The records of a version below the oldest are read, so that the cluster can be raised.
+		if err := clusterversion.CheckSupport("this node", clusterversion.GetOwnVersion(), max(clusterversion.Oldest, clusterversion.Version(entry.Value[0]))); err != nil {
 			return fmt.Errorf("metastore key %q: %w", entry.Key, err)
 		}
 	} else if len(entry.Value) == 0 || entry.Value[0] != formatVersion {

@@ -56,11 +56,11 @@ func decodeSettings(entry *Entry) (*pb.Settings, error) {
 	return settings, err
 }
 
-// RaiseClusterVersion stores version, unless the cluster has reached it. It returns
-// ErrRejected if the last registration of a server, live or not, does not support it.
-// The caller checks the coordinators.
+// RaiseClusterVersion stores version, unless the cluster has reached it. For a version above
+// clusterversion.Oldest, it returns ErrRejected if the last registration of a server, live or
+// not, does not support it. The caller checks the coordinators.
 func (s *Store) RaiseClusterVersion(ctx context.Context, version clusterversion.Version) error {
-	if _, _, err := s.InitializeCluster(ctx, clusterversion.V1); err != nil {
+	if _, _, err := s.InitializeCluster(ctx, clusterversion.Oldest); err != nil {
 		return err
 	}
 	reads := []string{settingsKey, idKey, clusterIDKey}
@@ -78,7 +78,7 @@ func (s *Store) RaiseClusterVersion(ctx context.Context, version clusterversion.
 			return err
 		}
 		for _, server := range servers {
-			if err := clusterversion.CheckSupport(server.Name, clusterversion.GetServerVersion(server), version); err != nil {
+			if err := clusterversion.CheckSupport(server.Name, clusterversion.GetServerVersion(server), version); err != nil && version > clusterversion.Oldest {
 				return fmt.Errorf("%w: %w", err, ErrRejected)
 			}
 		}

@@ -22,21 +22,21 @@ import (
 
 func TestOnlyTheFirstInitializationSetsTheVersion(t *testing.T) {
 	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
-		expectedID, version, err := store.InitializeCluster(t.Context(), clusterversion.V1)
+		expectedID, version, err := store.InitializeCluster(t.Context(), clusterversion.V3)
 		require.NoError(t, err)
-		require.Equal(t, clusterversion.V1, version)
+		require.Equal(t, clusterversion.V3, version)
 
 		require.NoError(t, store.UpdateSettings(t.Context(), func(settings *pb.Settings) {
-			settings.BalancerPaused, settings.ClusterVersion = true, uint32(clusterversion.V2)
+			settings.BalancerPaused, settings.ClusterVersion = true, uint32(clusterversion.V4)
 		}))
-		id, version, err := store.InitializeCluster(t.Context(), clusterversion.V2)
+		id, version, err := store.InitializeCluster(t.Context(), clusterversion.V4)
 		require.NoError(t, err)
 		require.Equal(t, expectedID, id)
-		require.Equal(t, clusterversion.V1, version)
+		require.Equal(t, clusterversion.V3, version)
 	})
 }
 
-// runWithRemote passes two stores of one cluster at V1: the leader's, and a server's, whose
+// runWithRemote passes two stores of one cluster at V3: the leader's, and a server's, whose
 // transactions pass the handlers. interceptor precedes each transaction of both.
 func runWithRemote(t *testing.T, interceptor *func(*metastore.Txn), test func(t *testing.T, leader, remote *metastore.Store)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -54,10 +54,14 @@ func runWithRemote(t *testing.T, interceptor *func(*metastore.Txn), test func(t 
 		server.Serve(listener)
 		remote := metastore.NewRemote(fabric.GetHost("server"), metastore.NewCoordinatorDirectory([]string{"coordinator:1"}))
 		defer remote.Close()
-		_, _, err = metastore.NewStore(kv).InitializeCluster(t.Context(), clusterversion.V1)
+		_, _, err = metastore.NewStore(kv).InitializeCluster(t.Context(), clusterversion.V3)
 		require.NoError(t, err)
 		test(t, metastore.NewStore(kv), metastore.NewStore(remote))
 	})
+}
+
+func newEarlierServer() *pb.Server {
+	return &pb.Server{Name: "earlier", Version: &pb.NodeVersion{Release: "0.5.0", MinClusterVersion: 1, MaxClusterVersion: 3}}
 }
 
 func putsPrefix(txn *metastore.Txn, prefix string) bool {
@@ -69,15 +73,15 @@ func TestFinalizationRefusesARegistrationInProgress(t *testing.T) {
 	runWithRemote(t, &interceptor, func(t *testing.T, leader, remote *metastore.Store) {
 		interceptor = func(txn *metastore.Txn) {
 			if putsPrefix(txn, metastore.ServerPrefix) {
-				assert.NoError(t, leader.RaiseClusterVersion(t.Context(), clusterversion.V2))
+				assert.NoError(t, leader.RaiseClusterVersion(t.Context(), clusterversion.V4))
 			}
 		}
-		_, err := remote.RegisterServer(t.Context(), &pb.Server{Name: "earlier"})
-		require.ErrorContains(t, err, "earlier has release 0.3.0, which does not support cluster version 2")
+		_, err := remote.RegisterServer(t.Context(), newEarlierServer())
+		require.ErrorContains(t, err, "earlier has release 0.5.0, which does not support cluster version 4")
 		for _, key := range []string{"cluster/settings", "cluster/id"} {
 			entry, err := metastore.GetEntry(t.Context(), leader.GetKV(), key)
 			require.NoError(t, err)
-			require.EqualValues(t, 2, entry.Value[0], "release 0.3.0 decodes only format version 1")
+			require.EqualValues(t, 4, entry.Value[0], "release 0.5.0 decodes format versions 1 to 3")
 		}
 	})
 }
@@ -97,11 +101,11 @@ func TestRegistrationRefusesAFinalizationInProgress(t *testing.T) {
 		}
 		go func() {
 			defer close(isRegistered)
-			_, err := remote.RegisterServer(t.Context(), &pb.Server{Name: "earlier"})
+			_, err := remote.RegisterServer(t.Context(), newEarlierServer())
 			assert.NoError(t, err)
 		}()
 		time.Sleep(100 * time.Millisecond)
-		require.ErrorIs(t, leader.RaiseClusterVersion(t.Context(), clusterversion.V2), metastore.ErrRejected)
+		require.ErrorIs(t, leader.RaiseClusterVersion(t.Context(), clusterversion.V4), metastore.ErrRejected)
 	})
 }
 

@@ -8,12 +8,14 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/internal/base/metrics"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore/etcd"
 	"github.com/kobalt-grid/regiondb/internal/coordinator"
 	"github.com/kobalt-grid/regiondb/internal/frontend/console"
@@ -22,6 +24,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
+
+// releaseCheckTimeout bounds the delay that an unreachable coordinator adds to the start of another.
+const releaseCheckTimeout = 250 * time.Millisecond
 
 type coordinatorFlags struct {
 	nodeFlags
@@ -73,6 +78,14 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 			CertificateFile: files.Certificate, KeyFile: files.Key, AuthorityFile: files.Authority, NodeHostname: security.NodeServerName,
 		}
 	}
+	var peerAddresses []string
+	for _, member := range members {
+		peerAddresses = append(peerAddresses, member.PeerAddress)
+	}
+	// Joining the metastore would replace the data directory. The coordinator repeats the check if it times out.
+	if err := metastore.CheckRunningCluster(ctx, network, peerAddresses, releaseCheckTimeout, process.logger); err != nil {
+		return fmt.Errorf("start coordinator %s: %w", f.name, err)
+	}
 	var version deferredVersionSource
 	member, err := etcd.NewMember(etcd.Config{
 		Name: f.name, Coordinators: members, Directory: filepath.Join(f.dataDirectory, "metastore"), RaftListenAddress: f.raftListen,
@@ -105,7 +118,7 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 		if impairment := member.GetImpairment(); impairment != "" {
 			return errors.New(impairment)
 		}
-		if member.IsReady() {
+		if member.IsReady() && node.IsVersionSupported() {
 			return nil
 		}
 		return fmt.Errorf("joining the metastore; awaited: %s", cmp.Or(strings.Join(member.GetBlockers(), ", "), "nobody"))

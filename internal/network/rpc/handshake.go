@@ -15,23 +15,25 @@ import (
 const (
 	protocolMagic    = "RGDB"
 	handshakeTimeout = 10 * time.Second
+	// clientProtocolVersion is also announced by a node of release 0.5.0 until it has read the cluster version.
+	clientProtocolVersion = 2
 
 	// delegationMagic, a length and a client name may precede a caller's handshake.
 	delegationMagic = "RGAS"
-	// adminDelegationMagic replaces it before the name of an admin, from cluster version 3.
+	// adminDelegationMagic replaces it before the name of an admin.
 	adminDelegationMagic  = "RGAD"
 	maxDelegatedNameBytes = 1 << 10
 )
 
 // VersionSource is the node whose cluster version a handshake announces. A Client asks its
-// transport.Network, if that is one. Clients and the client port announce V1.
+// transport.Network, if that is one. Clients and the client port announce clientProtocolVersion.
 type VersionSource interface {
 	GetClusterVersion() release.ClusterVersion
 }
 
-// getProtocolVersion returns the number that announces version. A node accepts that of every
-// cluster version that it supports, so a finalization interrupts no connection, and a node
-// of an earlier release refuses all new ones.
+// getProtocolVersion returns the number that announces version. A node accepts those up to its
+// newest cluster version, so a finalization interrupts no connection, and a node of an earlier
+// release refuses all new ones.
 func getProtocolVersion(version release.ClusterVersion) uint32 { return uint32(version) + 1 }
 
 // exchangeHandshake sends the protocol version of source, which may be nil, and checks the peer's.
@@ -48,11 +50,11 @@ func identifyPeer(conn net.Conn, source VersionSource) (identity transport.Ident
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return identity, err
 	}
-	ownVersion := release.MinClusterVersion
+	ownVersion := uint32(clientProtocolVersion)
 	if source != nil {
-		ownVersion = source.GetClusterVersion()
+		ownVersion = getProtocolVersion(source.GetClusterVersion())
 	}
-	handshake := binary.LittleEndian.AppendUint32([]byte(protocolMagic), getProtocolVersion(ownVersion))
+	handshake := binary.LittleEndian.AppendUint32([]byte(protocolMagic), ownVersion)
 	_, writeErr := conn.Write(handshake)
 	// A peer that rejects the connection may have sent the reason, so the read's error takes precedence.
 	identity, err = readHandshake(conn, handshake)
@@ -65,7 +67,7 @@ func identifyPeer(conn net.Conn, source VersionSource) (identity transport.Ident
 	if string(handshake[:4]) != protocolMagic {
 		return identity, fmt.Errorf("handshake starts with %q, expected %q: the peer uses TLS or another protocol", handshake[:4], protocolMagic)
 	}
-	if version := binary.LittleEndian.Uint32(handshake[4:]); version < getProtocolVersion(release.MinClusterVersion) || version > getProtocolVersion(release.MaxClusterVersion) {
+	if version := binary.LittleEndian.Uint32(handshake[4:]); version < clientProtocolVersion || version > getProtocolVersion(release.MaxClusterVersion) {
 		return identity, fmt.Errorf("peer has protocol version %d (cluster version %d), and release %s supports cluster versions %d to %d",
 			version, int64(version)-1, release.Name, release.MinClusterVersion, release.MaxClusterVersion)
 	}
@@ -108,7 +110,7 @@ type PeerNetwork struct {
 type DelegatedNetwork struct {
 	transport.Network
 	ClientName string
-	// IsAdmin gives that name the role of an admin. It needs cluster version 3.
+	// IsAdmin gives that name the role of an admin.
 	IsAdmin bool
 }
 

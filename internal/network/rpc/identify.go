@@ -12,7 +12,7 @@ import (
 
 // This file ties a connection to one cluster and one node, because an address can pass to
 // another. The caller's first request states what it expects, and its others follow without
-// waiting. A node that differs executes none of them. Releases up to 0.4.0 check nothing.
+// waiting. A node that differs executes none of them.
 
 // NodeKind is the kind of node that a caller expects. The zero value is any.
 type NodeKind string

@@ -2,8 +2,9 @@
 // formats, the messages between nodes and the protocol rules.
 //
 // Invariants:
-//   - The stored version never decreases, and only a finalization increases it.
-//   - Every registered node supports the stored version.
+//   - The stored version never decreases, and only a finalization increases it, or the
+//     first start of a cluster that was stopped below Oldest.
+//   - Every node that registers supports the stored version.
 //   - Nodes learn of an increase at different times. A node therefore accepts the
 //     formats of every version that it supports, and produces those of the version
 //     that it knows.
@@ -29,16 +30,22 @@ const (
 	// V4 is the version of release 0.6.0.
 	V4 Version = 4
 
+	// Oldest is the oldest version at which this binary serves.
+	Oldest = release.MinClusterVersion
 	// Latest is the newest version that this binary supports, and that of a new cluster.
 	Latest = release.MaxClusterVersion
 )
 
-// Get returns the version in settings, which may be nil.
+// UpgradeStep ends the refusal of a cluster that runs below Oldest.
+const UpgradeStep = "release " + Release + " needs version 3: upgrade the running cluster to 0.5.0 and run its `regiondb upgrade finalize`, " +
+	"or stop every node and then start them all with " + Release
+
+// Get returns the version in settings, which may be nil. Releases up to 0.3.0 stored none.
 func Get(settings *pb.Settings) Version {
-	return max(V1, Version(settings.GetClusterVersion()))
+	return max(1, Version(settings.GetClusterVersion()))
 }
 
-// Cache holds the highest version that a node has read. The zero value holds V1.
+// Cache holds the highest version that a node has read. The zero value holds Oldest.
 // It is safe for concurrent use.
 type Cache struct {
 	version atomic.Uint32
@@ -46,7 +53,7 @@ type Cache struct {
 
 // Get returns the cached version.
 func (c *Cache) Get() Version {
-	return max(V1, Version(c.version.Load()))
+	return max(Oldest, Version(c.version.Load()))
 }
 
 // Raise caches version, unless a higher one is cached.

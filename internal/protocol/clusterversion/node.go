@@ -12,13 +12,13 @@ const Release = release.Name
 
 // GetOwnVersion returns what a node of this binary registers.
 func GetOwnVersion() *pb.NodeVersion {
-	return &pb.NodeVersion{Release: Release, MinClusterVersion: uint32(V1), MaxClusterVersion: uint32(Latest)}
+	return &pb.NodeVersion{Release: Release, MinClusterVersion: uint32(Oldest), MaxClusterVersion: uint32(Latest)}
 }
 
 // GetServerVersion returns the version that server registered.
 func GetServerVersion(server *pb.Server) *pb.NodeVersion {
 	if server.GetVersion() == nil {
-		return GetV1NodeVersion()
+		return &pb.NodeVersion{Release: "0.3.0 or earlier", MinClusterVersion: 1, MaxClusterVersion: 1}
 	}
 	return server.Version
 }

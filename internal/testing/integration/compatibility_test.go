@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 )
 
@@ -58,7 +59,10 @@ func openSample(t *testing.T, sampleDirectory string) *fixture {
 	defer archive.Close()
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, archive))
-	return startSampleCluster(t, directory)
+	f := startSampleCluster(t, directory)
+	version, _ := listVersions(t, f.client)
+	require.GreaterOrEqual(t, version, clusterversion.Oldest)
+	return f
 }
 
 func requireSample(f *fixture, sampleDirectory string) {

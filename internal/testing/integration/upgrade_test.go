@@ -2,6 +2,7 @@ package integration
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -17,18 +18,10 @@ import (
 )
 
 const (
-	// earlierExecutableVariable names the binary of an earlier release, which .ci/upgrade builds.
+	// earlierExecutableVariable names the binary of earlierRelease, which .ci/upgrade builds.
 	earlierExecutableVariable = "REGIONDB_EARLIER_BINARY"
-	// earlierReleaseVariable names that release.
-	earlierReleaseVariable = "REGIONDB_EARLIER_RELEASE"
+	earlierRelease            = "0.5.0"
 )
-
-func getEarlierRelease(t *testing.T) (string, clusterversion.Version) {
-	release := os.Getenv(earlierReleaseVariable)
-	versions := map[string]clusterversion.Version{"0.3.0": clusterversion.V1, "0.4.0": clusterversion.V2}
-	require.Contains(t, versions, release, earlierReleaseVariable)
-	return release, versions[release]
-}
 
 func getEarlierExecutable(t *testing.T) string {
 	path := os.Getenv(earlierExecutableVariable)
@@ -60,7 +53,6 @@ func listVersions(t *testing.T, administrator *client.Client) (clusterVersion cl
 
 func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	earlierExecutable := getEarlierExecutable(t)
-	earlierRelease, earlierVersion := getEarlierRelease(t)
 	f := newFixture(t, localcluster.Options{ServerCount: 5, Racks: localcluster.NameRacks(3), EarlierExecutable: earlierExecutable})
 	load := f.startLoad()
 	switchBinaries := func(isUpgraded bool, names ...string) {
@@ -84,12 +76,10 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 		t.Helper()
 		require.ErrorContains(t, f.client.FinalizeUpgrade(t.Context()), expectedCause)
 		version, _ := listVersions(t, f.client)
-		require.Equal(t, earlierVersion, version)
+		require.Equal(t, clusterversion.V3, version)
 	}
 	nodes := f.ListRestartOrder()
-	requireRefusal(map[clusterversion.Version]string{
-		clusterversion.V1: "leader has release 0.3.0", clusterversion.V2: "leader has a release before 0.5.0",
-	}[earlierVersion])
+	requireRefusal("leader has a release before " + clusterversion.Release)
 	switchBinaries(true, nodes...)
 	require.NoError(t, f.table.Compact(t.Context()))
 	require.NoError(t, f.table.CreateSnapshot(t.Context(), "before"))
@@ -113,10 +103,7 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 		f.SetUpgraded(name, false)
 		require.NoError(t, f.SpawnNode(t.Context(), name))
 	}
-	expectedRefusal := map[clusterversion.Version]string{
-		clusterversion.V1: "peer has protocol version 4, expected 2",
-		clusterversion.V2: "peer has protocol version 4 (cluster version 3), and release 0.4.0 supports cluster versions 1 to 2",
-	}[earlierVersion]
+	const expectedRefusal = "peer has protocol version 5 (cluster version 4), and release 0.5.0 supports cluster versions 1 to 3"
 	for _, name := range []string{"server-1", "coordinator-1"} {
 		require.Eventually(t, func() bool {
 			content, err := os.ReadFile(f.GetLogPath(name))
@@ -130,13 +117,32 @@ func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	load.stopWriters()
 	load.requireAcknowledgedRows()
 
-	seeds := "--cluster=" + strings.Join(f.GetSeeds(), ",")
-	runExecutable(t, earlierExecutable, "put", seeds, tableName, "earlier", family+":v=client")
-	require.Contains(t, runExecutable(t, earlierExecutable, "scan", seeds, tableName, "--prefix", "earlier"), "client")
-	runExecutable(t, earlierExecutable, "settings", seeds, "--balancer-paused=false")
-	require.Contains(t, runExecutable(t, earlierExecutable, "status", seeds), "5 of 5 live")
+	requireWorkingClient(t, earlierExecutable, formatSeedsFlag(f.Cluster))
 	version, _ = listVersions(t, f.client)
 	require.Equal(t, clusterversion.Latest, version)
+}
+
+func requireWorkingClient(t *testing.T, executable, seeds string) {
+	runExecutable(t, executable, "put", seeds, tableName, "earlier", family+":v=client")
+	require.Contains(t, runExecutable(t, executable, "scan", seeds, tableName, "--prefix", "earlier"), "client")
+	runExecutable(t, executable, "settings", seeds, "--balancer-paused=false")
+	serverCount := strings.Count(seeds, ",") + 1
+	require.Contains(t, runExecutable(t, executable, "status", seeds), fmt.Sprintf("%d of %d live", serverCount, serverCount))
+}
+
+// startClusterWithCommands starts a cluster of executable with one row.
+func startClusterWithCommands(t *testing.T, executable, directory string) *localcluster.Cluster {
+	runExecutable(t, executable, "cluster", "up", "--dir", directory, "--servers", "4", "--memory-mib", "256")
+	t.Cleanup(func() {
+		cluster, err := localcluster.LoadCluster(directory)
+		require.NoError(t, err)
+		require.NoError(t, cluster.KillAll())
+	})
+	cluster, err := localcluster.LoadCluster(directory)
+	require.NoError(t, err)
+	runExecutable(t, executable, "table", "create", formatSeedsFlag(cluster), tableName, "--family", family)
+	runExecutable(t, executable, "put", formatSeedsFlag(cluster), tableName, "key", family+":v=before")
+	return cluster
 }
 
 func (l *load) requireProgressAndHealth() {
@@ -147,17 +153,8 @@ func (l *load) requireProgressAndHealth() {
 // The metastore's format must keep earlier nodes out when no newer one runs.
 func TestCommandsUpgradeAClusterOfTheEarlierRelease(t *testing.T) {
 	earlier, current, directory := getEarlierExecutable(t), localclustertest.BuildExecutable(t), t.TempDir()
-	runExecutable(t, earlier, "cluster", "up", "--dir", directory, "--servers", "4", "--memory-mib", "256")
-	t.Cleanup(func() {
-		cluster, err := localcluster.LoadCluster(directory)
-		require.NoError(t, err)
-		require.NoError(t, cluster.KillAll())
-	})
-	cluster, err := localcluster.LoadCluster(directory)
-	require.NoError(t, err)
-	seeds := "--cluster=" + strings.Join(cluster.GetSeeds(), ",")
-	runExecutable(t, earlier, "table", "create", seeds, tableName, "--family", family)
-	runExecutable(t, earlier, "put", seeds, tableName, "key", family+":v=before")
+	cluster := startClusterWithCommands(t, earlier, directory)
+	seeds := formatSeedsFlag(cluster)
 	restartNode := func(executable, name string) {
 		runExecutable(t, current, "node", "check-stop", seeds, name, "--wait", "--timeout", waitTimeout.String())
 		runExecutable(t, executable, "cluster", "stop-node", "--dir", directory, name)
@@ -177,11 +174,7 @@ func TestCommandsUpgradeAClusterOfTheEarlierRelease(t *testing.T) {
 	runExecutable(t, current, "cluster", "down", "--dir", directory)
 	output, err := exec.CommandContext(t.Context(), earlier, "cluster", "up", "--dir", directory).CombinedOutput()
 	require.Error(t, err)
-	_, earlierVersion := getEarlierRelease(t)
-	require.Contains(t, string(output), map[clusterversion.Version]string{
-		clusterversion.V1: "format version is [3], expected [1]",
-		clusterversion.V2: "has release 0.4.0, which does not support cluster version 3",
-	}[earlierVersion])
+	require.Contains(t, string(output), "has release 0.5.0, which does not support cluster version 4")
 	runExecutable(t, current, "cluster", "down", "--dir", directory)
 	runExecutable(t, current, "cluster", "up", "--dir", directory)
 	require.Contains(t, runExecutable(t, earlier, "get", seeds, tableName, "key"), "before")

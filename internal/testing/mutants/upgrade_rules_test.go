@@ -18,4 +18,19 @@ var upgradeMutants = []mutant{
 		"coordinator/admin_upgrade.go", "health.CheckUpgrade(a.status.listCoordinators(ctx), ", "health.CheckUpgrade(nil, ",
 		"coordinator", "FinalizationNeedsEveryNode",
 	},
+	{
+		"a cluster below the oldest version is raised only if no server runs",
+		"coordinator/stopped_cluster.go", "identity.ProcessId == server.ProcessId", "identity.ProcessId == 0",
+		"coordinator", "RaisedOnlyWhenEveryServerHasStopped",
+	},
+	{
+		"no leader acts below the oldest version",
+		"coordinator/coordinator.go", " && c.tracker.waitUntil(termCtx, c.tracker.hasSupportedVersion) == nil", "",
+		"coordinator", "NoLeaderOrServerActsBelow",
+	},
+	{
+		"no server registers below the oldest version",
+		"server/start.go", "case err == nil && version >= clusterversion.Oldest:", "case err == nil && version > 0:",
+		"coordinator", "NoLeaderOrServerActsBelow",
+	},
 }
