@@ -2,7 +2,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/client/hook"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -43,6 +45,16 @@ func (extensions) RecordRangeDeletion(t *Table, ctx context.Context, keys Range)
 
 func (extensions) GetFollower(info TableInfo) *pb.Follower {
 	return &pb.Follower{Id: info.follower.id, WriterToken: info.follower.writerToken, MayHaveLostData: info.follower.mayHaveLostData, SourceClock: info.follower.sourceClock}
+}
+
+func (extensions) LoadTableRecord(t *Table, ctx context.Context) (*pb.Table, error) {
+	response, err := callLookup(ctx, t.client, clientrpc.ListTables, &pb.ListTablesRequest{})
+	for _, table := range response.GetTables() {
+		if table.Name == t.name {
+			return table, nil
+		}
+	}
+	return nil, fmt.Errorf("describe table %q: %w", t.name, cmp.Or(err, ErrTableNotFound))
 }
 
 func (extensions) WithWriterToken(t *Table, token uint64) *Table {

@@ -34,6 +34,8 @@ var (
 var (
 	// GetFollower returns the table's pb.Follower, or an empty one.
 	GetFollower = functions.GetFollower
+	// LoadTableRecord is Describe with every stored field.
+	LoadTableRecord = functions.LoadTableRecord
 	// WithWriterToken returns a handle whose MutateBatch, DeleteRange, Ingest and Alter send the token.
 	WithWriterToken = functions.WithWriterToken
 	// WithRaisedUntil returns a handle whose ReadChanges accepts an Until between a region's last recovered record and
@@ -46,7 +48,7 @@ var (
 	DecodeChanges = functions.DecodeChanges
 	// GetRegionClock returns a time that the clock of a row's region exceeded by less than pb.MaxClockLead at its change.
 	GetRegionClock = functions.GetRegionClock
-	// GetExpiryTime returns the TTL clock up to which the region of a ChangeFamilies applied the previous families.
+	// GetExpiryTime returns the TTL clock up to which the region of a ChangeFamilies applied the previous families, or zero.
 	GetExpiryTime = functions.GetExpiryTime
 	// GetDeletionCheck returns the change.DeletionCheck of a change, or the zero value.
 	GetDeletionCheck = functions.GetDeletionCheck

@@ -8,8 +8,10 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -52,7 +54,7 @@ func (w *copyWriter) findBarrier(ctx context.Context, changes []client.Change) (
 
 // checkProtection returns a barrier after passedBarrier that round must wait for, or zero if round may be applied.
 func (w *copyWriter) checkProtection(ctx context.Context, round *client.ChangeBatch, passedBarrier int64) (barrier int64, _ error) {
-	if err := w.checkSourceCopy(ctx); err != nil {
+	if err := w.checkSourceCopy(ctx, round.Changes); err != nil {
 		return 0, err
 	}
 	barrier, result, err := w.findRefusedDeletion(ctx, round, passedBarrier)
@@ -70,19 +72,37 @@ func (w *copyWriter) checkProtection(ctx context.Context, round *client.ChangeBa
 	return barrier, err
 }
 
-// checkSourceCopy refuses a protected copy of an unprotected copy, whose feed has a restore of every row as writes of single rows.
-func (w *copyWriter) checkSourceCopy(ctx context.Context) error {
+// checkSourceCopy refuses for a protected copy the changes that its source may have received as an
+// unprotected copy. That source's feed has a restore of every row as writes of single rows.
+func (w *copyWriter) checkSourceCopy(ctx context.Context, changes []client.Change) error {
 	if !w.isSourceCopy {
 		return nil
 	}
-	source, err := w.source.Describe(ctx)
-	if err != nil || !source.IsFollower || len(source.Attributes[row.ProtectionAttribute]) > 0 {
+	if own, err := w.table.DescribeLastKnown(ctx); len(own.Attributes[row.ProtectionAttribute]) == 0 {
 		return err
 	}
-	if isProtected, err := hasProtection(ctx, w.table); !isProtected {
+	source, err := extension.LoadTableRecord(w.source, ctx)
+	if source.GetFollower() == nil {
 		return err
+	} else if len(source.Attributes[row.ProtectionAttribute]) == 0 {
+		return w.newRefusal("the source is itself a copy, and without a protection of its own it passes on a restore of every row")
 	}
-	return w.newRefusal("the source is itself a copy, and until you protect it too, it passes on a restore of every row")
+	protectionTime := findProtectionTime(source.AttributeChanges)
+	if slices.ContainsFunc(changes, func(next client.Change) bool { return next.Time <= protectionTime }) {
+		return w.newRefusal(fmt.Sprintf("the source is itself a copy, and before its protection of %s it may have passed on a restore of every row", consumer.FormatTime(protectionTime)))
+	}
+	return nil
+}
+
+// findProtectionTime returns the time of the last entry of history that may have set the deletion protection, or zero.
+func findProtectionTime(history []*pb.AttributeChange) int64 {
+	for index, entry := range slices.Backward(history) {
+		followsGap := index == 0 && entry.Sequence > 1
+		if _, isSet := entry.SetAttributes[row.ProtectionAttribute]; isSet || followsGap || len(entry.SetAttributes) == 0 {
+			return entry.UnixMicroseconds
+		}
+	}
+	return 0
 }
 
 func (w *copyWriter) newRefusal(cause string) error {

@@ -442,15 +442,30 @@ func TestProtectedCopyOfAProtectedCopyFollowsADeletion(t *testing.T) {
 	})
 }
 
-func TestProtectedCopyRefusesADeletionThatItsSourceAppliedAsAnUnprotectedCopy(t *testing.T) {
-	runSites(t, func(f *fixture) {
-		chained, expected := f.startChainedCopy()
-		f.deleteRange("", "")
-		require.NoError(f, f.runOnce())
-		f.setCopyProtection([]byte("true"))
-		require.ErrorContains(f, chained.runOnce(), "has not recorded")
-		chained.requireRefusal(expected)
-	})
+func TestProtectedCopyRefusesWhatItsSourceAppliedAsAnUnprotectedCopy(t *testing.T) {
+	for name, removeRows := range map[string]func(*fixture){
+		"deletion": func(f *fixture) { f.deleteRange("", "") },
+		"restore": func(f *fixture) {
+			require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				chained, expected := f.startChainedCopy()
+				removeRows(f)
+				require.NoError(f, f.runOnce())
+				time.Sleep(time.Second)
+				f.setCopyProtection([]byte("true"))
+				require.ErrorContains(f, chained.runOnce(), "before its protection")
+				chained.requireRefusal(expected)
+				chained.setCopyProtection([]byte("true"))
+				f.putRow(f.source.table, "5", "after the protection")
+				require.NoError(f, f.runOnce())
+				require.NoError(f, chained.runOnce())
+				chained.requireEqualTables()
+			})
+		})
+	}
 }
 
 func TestProtectedCopyRefusesASlowIngestionThatDeletesSeveralRanges(t *testing.T) {
