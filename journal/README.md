@@ -83,6 +83,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Regions return to a preferred owner](preferred-owners.md)
 - [Retrying administrative requests](admin-retries.md)
 - [Rolling upgrades](rolling-upgrade.md)
+- [One earlier release](one-earlier-release.md)
 - [A restart that clients do not notice](rolling-restart.md)
 
 ## Network and clients

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -10,7 +9,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -39,9 +37,6 @@ func Copy(ctx context.Context, source, destination *client.Client, tableName str
 		}
 		job.options.Progress.TotalBytes.Store(sumObjectSizes(listFiles(manifest)))
 		return job.holdImport(ctx, tableName, func(ctx context.Context, snapshot *pb.Snapshot) error {
-			if job.clusterVersion < clusterversion.V2 {
-				return errors.New("the destination needs cluster version 2; upgrade it, and run `regiondb upgrade finalize`")
-			}
 			if err := job.importSnapshot(ctx, snapshot); err != nil {
 				return err
 			}

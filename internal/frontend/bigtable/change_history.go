@@ -15,7 +15,7 @@ import (
 )
 
 // findCurrentCursor returns the cursor that follows the last write of each region of keys.
-// A region that cannot name that write, as one of release 0.4.0, starts after defaultTime.
+// A region that cannot name that write, as with an undecided tail, starts after defaultTime.
 func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Range, defaultTime int64) (current client.ChangeCursor, _ error) {
 	const unresolvedTime = change.ProbeTime - 1
 	for probe := client.NewChangeCursor(keys, unresolvedTime); len(probe.Positions) > 0; {

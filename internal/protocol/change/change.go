@@ -100,7 +100,7 @@ func (e *Entry) Clip(keys row.Range) (bool, error) {
 }
 
 // EncodeRegionClock returns the end of the body of a KindRow. It is empty unless regionClock is so far
-// ahead of changeTime that a consumer would take its timestamps for a caller's. Releases up to 0.4.0 ignore it.
+// ahead of changeTime that a consumer would take its timestamps for a caller's.
 func EncodeRegionClock(regionClock, changeTime int64) []byte {
 	if regionClock-changeTime <= pb.MaxClockLead.Microseconds()/2 {
 		return nil

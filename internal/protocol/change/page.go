@@ -11,8 +11,7 @@ import (
 const MaxUndividedRowBytes = 1 << 20
 
 // ProbeTime as the time of Query.From asks for no entry, but for the time of the region's last
-// write: Page.Next then follows it. Releases up to 0.4.0 return ProbeTime, and so does a region
-// with an undecided tail.
+// write: Page.Next then follows it. A region with an undecided tail returns ProbeTime.
 const ProbeTime = math.MaxInt64
 
 // Query selects one page of a region's changes.

@@ -40,7 +40,7 @@ func AppendPredecessorDistance(batch []byte, distance int) []byte {
 }
 
 // MarkCallerID follows AppendPredecessorDistance for an entry whose request id the caller chose.
-// It pads the distance with a zero byte, which releases up to 0.4.0 ignore.
+// It pads the distance with a zero byte.
 func MarkCallerID(batch []byte) []byte {
 	batch[len(batch)-1] |= 0x80
 	return append(batch, 0)

@@ -36,7 +36,7 @@ type IngestRequest struct {
 	Index uint64
 	// ID and DeletedRanges are those of IngestCommit. In an IngestBegin that repeats an aborted
 	// upload, the issue time of ID is that upload's timestamp. In the IngestBegin of a run with one deleted
-	// range, DeletedRanges has its rest, for the change.DeletionCheck. Releases up to 0.4.0 ignore that.
+	// range, DeletedRanges has its rest, for the change.DeletionCheck.
 	ID            row.RequestID
 	DeletedRanges []row.Range
 	// Rows are those of IngestRows or IngestCommit; see AppendIngestedRow. In an IngestBegin that
@@ -112,7 +112,7 @@ const (
 type IngestReply struct {
 	State UploadState
 	// UploadID, and the Timestamp of cells that have none, are set in the reply to IngestBegin.
-	// In the reply to IngestRows, Timestamp is a lower bound of that of the upload's receipt, or 0 up to release 0.4.0.
+	// In the reply to IngestRows, Timestamp is a lower bound of that of the upload's receipt.
 	// In the reply to IngestAbort, UploadAborted holds only for an upload with a higher Timestamp in any earlier reply.
 	UploadID  uint64
 	Timestamp int64

@@ -21,10 +21,6 @@ import (
 type Version = release.ClusterVersion
 
 const (
-	// V1 is the version of release 0.3.0, which stores and registers none.
-	V1 Version = 1
-	// V2 is the version of release 0.4.0.
-	V2 Version = 2
 	// V3 is the version of release 0.5.0.
 	V3 Version = 3
 	// V4 is the version of release 0.6.0.

@@ -34,12 +34,12 @@ type AdminRequest struct {
 	Caller          string `protobuf:"bytes,40,opt,name=caller,proto3" json:"caller,omitempty"`
 	ReceivingServer string `protobuf:"bytes,41,opt,name=receiving_server,json=receivingServer,proto3" json:"receiving_server,omitempty"`
 	// A metastore revision from before every attempt that can apply. With zero, the leader
-	// changes nothing and returns one. Releases up to 0.3.0 neither send nor read it.
+	// changes nothing and returns one. Clients up to 0.3.0 omit it.
 	StartRevision *int64 `protobuf:"varint,44,opt,name=start_revision,json=startRevision,proto3,oneof" json:"start_revision,omitempty"`
-	// Of set_settings: the switches that keep their stored value. Releases up to 0.4.0 set both.
+	// Of set_settings: the switches that keep their stored value. Clients up to 0.4.0 set both.
 	KeepsCompactionPaused bool `protobuf:"varint,45,opt,name=keeps_compaction_paused,json=keepsCompactionPaused,proto3" json:"keeps_compaction_paused,omitempty"`
 	KeepsBalancerPaused   bool `protobuf:"varint,46,opt,name=keeps_balancer_paused,json=keepsBalancerPaused,proto3" json:"keeps_balancer_paused,omitempty"`
-	// Of create_snapshot: the cluster time at which it is deleted, or zero. Releases up to 0.4.0 ignore it.
+	// Of create_snapshot: the cluster time at which it is deleted, or zero.
 	SnapshotExpiryMicroseconds int64 `protobuf:"varint,47,opt,name=snapshot_expiry_microseconds,json=snapshotExpiryMicroseconds,proto3" json:"snapshot_expiry_microseconds,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
@@ -625,7 +625,6 @@ type AdminRequest_SetSnapshotExpiry struct {
 }
 
 type AdminRequest_RestoreSnapshotWithoutTtl struct {
-	// These two are no options of the others, which an earlier release would ignore.
 	RestoreSnapshotWithoutTtl *RestoreSnapshot `protobuf:"bytes,37,opt,name=restore_snapshot_without_ttl,json=restoreSnapshotWithoutTtl,proto3,oneof"`
 }
 
@@ -1219,9 +1218,9 @@ type AlterTable struct {
 	WriterToken uint64 `protobuf:"fixed64,7,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
 	// Zero promotes the table, if writer_token is zero or current.
 	NewWriterToken *uint64 `protobuf:"fixed64,8,opt,name=new_writer_token,json=newWriterToken,proto3,oneof" json:"new_writer_token,omitempty"`
-	// A precondition. Releases up to 0.4.0 neither send nor read it.
+	// A precondition.
 	ExpectedDefinition *TableDefinition `protobuf:"bytes,9,opt,name=expected_definition,json=expectedDefinition,proto3" json:"expected_definition,omitempty"`
-	// Raises Follower.source_clock, and needs writer_token. Releases up to 0.4.0 ignore it.
+	// Raises Follower.source_clock, and needs writer_token.
 	MinSourceClock int64 `protobuf:"varint,10,opt,name=min_source_clock,json=minSourceClock,proto3" json:"min_source_clock,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1488,10 +1487,9 @@ func (x *MoveRegion) GetTargetServer() string {
 type MaintainRegions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent selects every region of the table.
-	Key         []byte `protobuf:"bytes,1,opt,name=key,proto3,oneof" json:"key,omitempty"`
-	Compact     bool   `protobuf:"varint,2,opt,name=compact,proto3" json:"compact,omitempty"`
-	RepairClock bool   `protobuf:"varint,3,opt,name=repair_clock,json=repairClock,proto3" json:"repair_clock,omitempty"`
-	// Releases up to 0.4.0 only flush.
+	Key           []byte        `protobuf:"bytes,1,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	Compact       bool          `protobuf:"varint,2,opt,name=compact,proto3" json:"compact,omitempty"`
+	RepairClock   bool          `protobuf:"varint,3,opt,name=repair_clock,json=repairClock,proto3" json:"repair_clock,omitempty"`
 	ClockAdvance  *ClockAdvance `protobuf:"bytes,4,opt,name=clock_advance,json=clockAdvance,proto3" json:"clock_advance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

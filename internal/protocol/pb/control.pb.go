@@ -461,7 +461,7 @@ type MaintainRegionsRequest struct {
 	DeleteObsolete bool `protobuf:"varint,7,opt,name=delete_obsolete,json=deleteObsolete,proto3" json:"delete_obsolete,omitempty"`
 	// Has no regions either. Removes the report with this table and name.
 	ForgottenConsumer *ConsumerReport `protobuf:"bytes,8,opt,name=forgotten_consumer,json=forgottenConsumer,proto3" json:"forgotten_consumer,omitempty"`
-	// Instead, advance the clocks of each region. Releases up to 0.4.0 only flush.
+	// Instead, advance the clocks of each region.
 	ClockAdvance *ClockAdvance `protobuf:"bytes,9,opt,name=clock_advance,json=clockAdvance,proto3" json:"clock_advance,omitempty"`
 	// With mark_for_compaction: sets FileReference.is_marked_for_erasure.
 	MarkForErasure bool `protobuf:"varint,10,opt,name=mark_for_erasure,json=markForErasure,proto3" json:"mark_for_erasure,omitempty"`
@@ -576,7 +576,7 @@ type ClockAdvance struct {
 	MinTimestamp int64 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Lower bound of a TTL clock that stands still. It does not pass cluster time.
 	MinExpiryTime int64 `protobuf:"varint,2,opt,name=min_expiry_time,json=minExpiryTime,proto3" json:"min_expiry_time,omitempty"`
-	// The affected keys. Each bound is a region boundary, or empty for unbounded. Needs cluster version 3.
+	// The affected keys. Each bound is a region boundary, or empty for unbounded.
 	StartKey      []byte `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey        []byte `protobuf:"bytes,4,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -876,13 +876,11 @@ type ServerReport struct {
 	IsReadOnly bool `protobuf:"varint,12,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// It is giving up its regions for a clean stop, and accepts no others.
 	IsStopping bool `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	// Of the snapshot parts that it repairs. Only a leader of release 0.3.0 reads it.
-	UnderReplicatedSnapshotFileCount uint64 `protobuf:"varint,13,opt,name=under_replicated_snapshot_file_count,json=underReplicatedSnapshotFileCount,proto3" json:"under_replicated_snapshot_file_count,omitempty"`
 	// Size of the file system that has disk_free_bytes; zero if unknown.
 	DiskCapacityBytes uint64 `protobuf:"varint,14,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	// The segments of its log in fewer racks than possible.
 	RackViolationSegmentCount uint64 `protobuf:"varint,40,opt,name=rack_violation_segment_count,json=rackViolationSegmentCount,proto3" json:"rack_violation_segment_count,omitempty"`
-	// Identifies the server records against which it counted its segments. Zero in release 0.3.0.
+	// Identifies the server records against which it counted its segments.
 	MembershipDigest uint64 `protobuf:"varint,41,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
 	// Latencies since the start of the process, by operation.
 	Latencies      map[string]*LatencyHistogram `protobuf:"bytes,20,rep,name=latencies,proto3" json:"latencies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1014,13 +1012,6 @@ func (x *ServerReport) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
-}
-
-func (x *ServerReport) GetUnderReplicatedSnapshotFileCount() uint64 {
-	if x != nil {
-		return x.UnderReplicatedSnapshotFileCount
-	}
-	return 0
 }
 
 func (x *ServerReport) GetDiskCapacityBytes() uint64 {
@@ -1654,8 +1645,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xb1\n" +
-	"\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xe7\t\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -1675,8 +1665,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\fis_read_only\x18\f \x01(\bR\n" +
 	"isReadOnly\x12\x1f\n" +
 	"\vis_stopping\x18\x0f \x01(\bR\n" +
-	"isStopping\x12N\n" +
-	"$under_replicated_snapshot_file_count\x18\r \x01(\x04R underReplicatedSnapshotFileCount\x12.\n" +
+	"isStopping\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x0e \x01(\x04R\x11diskCapacityBytes\x12?\n" +
 	"\x1crack_violation_segment_count\x18( \x01(\x04R\x19rackViolationSegmentCount\x12+\n" +
 	"\x11membership_digest\x18) \x01(\x04R\x10membershipDigest\x12F\n" +
@@ -1690,7 +1679,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a[\n" +
 	"\x0eLatenciesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.regiondb.v1.LatencyHistogramR\x05value:\x028\x01\"\x95\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.regiondb.v1.LatencyHistogramR\x05value:\x028\x01J\x04\b\r\x10\x0e\"\x95\x02\n" +
 	"\fRepairReport\x12!\n" +
 	"\fcopied_bytes\x18\x01 \x01(\x04R\vcopiedBytes\x12}\n" +
 	"\x1ewait_milliseconds_by_server_id\x18\x02 \x03(\v29.regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntryR\x1awaitMillisecondsByServerId\x12\x14\n" +

@@ -45,7 +45,7 @@ type LogState struct {
 	// Set by a recovery that relied on a declaration: acknowledged records may be missing.
 	MayHaveLostRecords bool `protobuf:"varint,10,opt,name=may_have_lost_records,json=mayHaveLostRecords,proto3" json:"may_have_lost_records,omitempty"`
 	// Narrows that flag: no loss was accepted, so records are missing only at the end, and only
-	// if all remaining disks are older copies. Releases up to 0.4.0 ignore it.
+	// if all remaining disks are older copies.
 	HasUnconfirmedEnd bool `protobuf:"varint,11,opt,name=has_unconfirmed_end,json=hasUnconfirmedEnd,proto3" json:"has_unconfirmed_end,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -133,7 +133,7 @@ func (Right) EnumDescriptor() ([]byte, []int) {
 type LeaseRule int32
 
 const (
-	// A majority of the coordinators. The only rule at cluster version 1.
+	// A majority of the coordinators. Only incarnations that were stored at cluster version 1 have it.
 	LeaseRule_LEASE_RULE_COORDINATORS LeaseRule = 0
 	// Those, or all other replicas of one open segment of its log.
 	LeaseRule_LEASE_RULE_LOG_REPLICAS LeaseRule = 1
@@ -528,7 +528,7 @@ type Schema struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Families []*Family              `protobuf:"bytes,2,rep,name=families,proto3" json:"families,omitempty"`
-	// How long the table keeps its changes; zero for not at all. Needs cluster version 2.
+	// How long the table keeps its changes; zero for not at all.
 	ChangeRetentionMicroseconds int64 `protobuf:"varint,3,opt,name=change_retention_microseconds,json=changeRetentionMicroseconds,proto3" json:"change_retention_microseconds,omitempty"`
 	// Set only in an entry of a change log: the TTL clock up to which the region applied the previous schema.
 	PreviousExpiryTime int64 `protobuf:"varint,4,opt,name=previous_expiry_time,json=previousExpiryTime,proto3" json:"previous_expiry_time,omitempty"`
@@ -613,12 +613,12 @@ type Table struct {
 	Follower *Follower `protobuf:"bytes,10,opt,name=follower,proto3" json:"follower,omitempty"`
 	// The leader deletes such a table, and its snapshot of the same name, unless it is renewed.
 	IsTemporary bool `protobuf:"varint,11,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
-	// The TTL clocks of this temporary table move only by a ClockAdvance. Needs cluster version 3.
+	// The TTL clocks of this temporary table move only by a ClockAdvance.
 	HoldsExpiry bool `protobuf:"varint,12,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
 	// The ids that the table had before each of its undrops. Only a prune reads them.
 	FormerIds []uint64 `protobuf:"varint,13,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
 	// The latest alterations of attributes under a change retention, oldest first. Only a restore
-	// to an instant reads them. Releases up to 0.4.0 ignore them, and add none.
+	// to an instant reads them. Releases up to 0.4.0 added none.
 	AttributeChanges []*AttributeChange `protobuf:"bytes,20,rep,name=attribute_changes,json=attributeChanges,proto3" json:"attribute_changes,omitempty"`
 	// The last change of grants under a change retention at cluster version 4 or later.
 	LastGrantChange *GrantChange `protobuf:"bytes,21,opt,name=last_grant_change,json=lastGrantChange,proto3" json:"last_grant_change,omitempty"`
@@ -883,7 +883,7 @@ type Follower struct {
 	// The cluster has accepted a data loss, so the table may lack changes that were applied.
 	MayHaveLostData bool `protobuf:"varint,3,opt,name=may_have_lost_data,json=mayHaveLostData,proto3" json:"may_have_lost_data,omitempty"`
 	// Bounds the server timestamps of the source that were in this cluster's future. The table's
-	// snapshots and changes carry it, because its regions' clocks do not. Releases up to 0.4.0 ignore it.
+	// snapshots and changes carry it, because its regions' clocks do not.
 	SourceClock   int64 `protobuf:"varint,4,opt,name=source_clock,json=sourceClock,proto3" json:"source_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -971,7 +971,7 @@ type Server struct {
 	DemotionCause string `protobuf:"bytes,14,opt,name=demotion_cause,json=demotionCause,proto3" json:"demotion_cause,omitempty"`
 	// Of the process that registered last. Release 0.3.0 registers none.
 	Version *NodeVersion `protobuf:"bytes,15,opt,name=version,proto3" json:"version,omitempty"`
-	// The server publishes it from cluster version 2 on, and at each registration.
+	// The server publishes it when it changes, and at each registration.
 	DiskState DiskState `protobuf:"varint,20,opt,name=disk_state,json=diskState,proto3,enum=regiondb.v1.DiskState" json:"disk_state,omitempty"`
 	// Of the current incarnation.
 	LeaseRule LeaseRule `protobuf:"varint,21,opt,name=lease_rule,json=leaseRule,proto3,enum=regiondb.v1.LeaseRule" json:"lease_rule,omitempty"`
@@ -1341,7 +1341,7 @@ type Route struct {
 	// Metastore revision of the last change. Set when read, not stored.
 	Version int64      `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	Cause   RouteCause `protobuf:"varint,9,opt,name=cause,proto3,enum=regiondb.v1.RouteCause" json:"cause,omitempty"`
-	// Random; identifies the attempt of the move that stored this route. Zero at cluster version 1.
+	// Random; identifies the attempt of the move that stored this route. Zero if no move did.
 	MoveId        uint64 `protobuf:"fixed64,10,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1454,7 +1454,7 @@ type Settings struct {
 	BalancerPaused   bool                   `protobuf:"varint,2,opt,name=balancer_paused,json=balancerPaused,proto3" json:"balancer_paused,omitempty"`
 	// See package clusterversion. Zero means 1. Only a finalization changes it.
 	ClusterVersion uint32 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// Operations a second on each server, by client name. Needs cluster version 2.
+	// Operations a second on each server, by client name.
 	ClientLimits  map[string]uint32 `protobuf:"bytes,4,rep,name=client_limits,json=clientLimits,proto3" json:"client_limits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -767,7 +767,7 @@ type GateReport struct {
 	Damage string `protobuf:"bytes,23,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The member votes, and can open connections to a majority of the slots.
 	ReachesMajority bool `protobuf:"varint,24,opt,name=reaches_majority,json=reachesMajority,proto3" json:"reaches_majority,omitempty"`
-	// The request's padding. Releases up to 0.4.0 omit it.
+	// The request's padding.
 	Padding []byte `protobuf:"bytes,25,opt,name=padding,proto3" json:"padding,omitempty"`
 	// The Raft term and index of the last write in a log that is not offered only
 	// because its checkpoint is stale. Zero otherwise, and from release 0.5.0.
