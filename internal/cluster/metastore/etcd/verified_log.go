@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -104,10 +105,15 @@ func (e staleCheckpointError) Error() string {
 
 func (staleCheckpointError) Unwrap() error { return errDamagedDatabase }
 
-// findLastWrite returns the position of the last transaction in the log, or else of its snapshot.
+// findLastWrite returns the position of the last write in the log, or else of its snapshot. A barrier
+// and an exclusion are none: they concern only the Raft group, which a seed replaces.
 func (l raftLog) findLastWrite() (term, index uint64) {
+	isWrite := func(operation *etcdserverpb.RequestOp) bool {
+		key := cmp.Or(string(operation.GetRequestPut().GetKey()), string(operation.GetRequestDeleteRange().GetKey()))
+		return key != "" && key != barrierKey && key != exclusionKey
+	}
 	for _, entry := range slices.Backward(l.entries) {
-		if requests := decodeRequests([]*raftpb.Entry{entry}); len(requests) > 0 && requests[0].Txn != nil {
+		if requests := decodeRequests([]*raftpb.Entry{entry}); len(requests) > 0 && slices.ContainsFunc(requests[0].Txn.GetSuccess(), isWrite) {
 			return entry.GetTerm(), entry.GetIndex()
 		}
 	}
