@@ -1,12 +1,11 @@
 # W103: a replay has cells that had expired in its source
 
-Status: open. `TestLatestStateAfterABackwardStepHasNoCellThatExpiredBeforeIt` is expected to fail.
+Status: fixed.
 
 - **Found by:** independent model tester, review of the fix of [W100](bug-W100-replay-in-late-cluster-revives-cells.md).
 - **Symptom:** The restoring cluster's time was 30 s behind the source's. A cell that had expired in the source returned without a warning: for good in a range restore of the latest state under a higher TTL, and with `--no-ttl`; until cluster time had caught up under its own TTL, also with `--at`.
 - **Cause:** A region advances no TTL clock beyond cluster time. W100's check exempted every latest state, and every restore under the source's own TTLs.
-- **Fixed part:** A restore whose instant has such a cell is refused: with `--at`, under a higher TTL, with `--no-ttl`, and in another cluster. So is the latest state with `--no-ttl` from a hold that has no backup. `--no-ttl --accept-expired-cells` asks for those cells, so every stored write stays restorable ([B93](bug-B93-latest-state-in-a-hold-is-refused.md)). Tests: `TestClusterWithAnEarlierTimeRefusesAStateWithAnExpiredCell`, `TestLatestStateWithoutTTLNeedsNoBackupOfItsHold`.
-- **Cost:** Those refusals, until cluster time has reached the instant, a scan that decides them, and one more flag. Another cluster also refuses a latest state that would be exact, if the source's time had stepped back.
-- **Remains:** The latest state with its own TTLs in its own cluster, after a backward step. It has the cells that expired by the time before the step, until they expire by cluster time.
-- **Failed attempt:** Refusing that too failed `TestBackupsContinueAfterTheClocksOfAHoldAreCorrected` ([B100](bug-B100-backups-after-corrected-clocks.md)). There the watermark is as far ahead, but the source has every cell and the restore is exact. A table with a TTL would get no plain restore for as long as the clocks had been ahead.
-- **Rejected, by reading the code:** Deleting the overdue cells would lose data in that same case. An exact fix needs each region's TTL clock in the segments, as [B97](bug-B97-start-of-a-hold-is-refused.md) does.
+- **Fix:** A restore whose instant has such a cell is refused, also that of the latest state in its own cluster. So is the latest state with `--no-ttl` from a hold that has no backup. `--no-ttl --accept-expired-cells` asks for those cells, so every stored write stays restorable ([B93](bug-B93-latest-state-in-a-hold-is-refused.md)).
+- **Tests:** `TestLatestStateAfterABackwardStepHasNoCellThatExpiredBeforeIt`, `TestClusterWithAnEarlierTimeRefusesAStateWithAnExpiredCell`, `TestLatestStateWithoutTTLNeedsNoBackupOfItsHold`.
+- **Cost:** Those refusals, until cluster time has reached the instant, a scan that decides them, and one more flag. They include a latest state that would be exact, after the clocks of a hold were corrected ([B100](bug-B100-backups-after-corrected-clocks.md)): the watermark is as far ahead there. Release 0.5.0 exempted the source's own cluster for that case, which left this bug.
+- **Rejected, by reading the code:** Deleting the overdue cells would lose data in that same case. An exact restore needs each region's TTL clock in the segments, as [B97](bug-B97-start-of-a-hold-is-refused.md) does.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -105,4 +106,15 @@ func (a *admin) renewSnapshot(renewal *pb.RenewSnapshot) (*pb.TemporarySnapshot,
 		byteCount += proto.Size(parts[index].SnapshotPart)
 	}
 	return response, nil
+}
+
+// recordGrantChange precedes the change of grant in the same update. A leader of release 0.5.0
+// would leave the record unchanged, so it begins with cluster version 4.
+func (a *admin) recordGrantChange(table *pb.Table, grant *pb.SetGrant) error {
+	if table.Grants[grant.Client] == grant.Right || !keepsChanges(table) || a.tracker.getClusterVersion() < clusterversion.V4 {
+		return nil
+	}
+	now, err := readClusterTime(a.timeKeeper)
+	table.LastGrantChange = &pb.GrantChange{Sequence: table.LastGrantChange.GetSequence() + 1, UnixMicroseconds: now.ClusterMicroseconds}
+	return err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -92,6 +94,31 @@ func (a *admin) findFirstChangeTime(ctx context.Context, tableID uint64, maxTime
 		}
 	})
 	return maxTime, err
+}
+
+// waitForChangeTime precedes the setting of a change retention that table lacks. Until cluster time has passed
+// the change time of an earlier retention, a prune could not tell the segments of that one from those of the new one.
+func (a *admin) waitForChangeTime(ctx context.Context, table *pb.Table, alter *pb.AlterTable) error {
+	if alter.GetChangeRetentionMicroseconds() == 0 || keepsChanges(table) {
+		return nil
+	}
+	if _, err := a.waitForSchema(ctx, table.Id); err != nil {
+		return err
+	}
+	changeTime := queryCluster(a.tracker, func(c clusterView) (lastTime int64) {
+		for regionID := range c.regionsByTable[table.Id] {
+			lastTime = max(lastTime, c.Regions[regionID].Manifest.GetChangeLog().GetTimeMark())
+		}
+		return lastTime
+	})
+	lead := time.UnixMicro(changeTime).Sub(time.UnixMicro(estimateTime(a.timeKeeper)))
+	if lead > pb.MaxClockLead {
+		return rpc.Errorf(rpc.CodeInvalid, "the changes of an earlier retention of table %q are dated up to %s, which is after cluster time, "+
+			"so an erasure would leave them in a backup; set the retention after that time, or on a copy of the table", table.Name, formatTime(changeTime))
+	} else if lead > 0 && !clock.Sleep(ctx, lead) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 // checkDisksForErasure refuses a purge while a live server cannot start the journal file that replaces its others.

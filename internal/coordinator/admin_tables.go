@@ -69,6 +69,9 @@ func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter 
 	if err := cmp.Or(err, a.checkChangeRetention(alter.GetChangeRetentionMicroseconds())); err != nil {
 		return err
 	}
+	if err := a.waitForChangeTime(ctx, table, alter); err != nil {
+		return err
+	}
 	var altered metastore.Table
 	err = retryOperation(ctx, func() error {
 		// Regions apply versions one by one, so the previous change completes first.
@@ -125,6 +128,9 @@ func (a *admin) setGrant(ctx context.Context, request *pb.AdminRequest, grant *p
 		return err
 	}
 	_, err = a.updateReadyTable(ctx, request, table.Id, func(table *pb.Table) error {
+		if err := a.recordGrantChange(table, grant); err != nil {
+			return err
+		}
 		table.Grants = setEntry(table.Grants, grant.Client, grant.Right, grant.Right != pb.Right_RIGHT_NONE)
 		return checkTableSize(table)
 	})

@@ -36,7 +36,8 @@ func TestBackupsContinueAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
 		require.Len(f, f.listObjects(completeDirectory), 1)
 		f.writeRows(1, 2, 10)
 		f.coverPastInstants()
-		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{})
+		f.requireRestoreFailure("latest", RestoreOptions{}, "--no-ttl --accept-expired-cells")
+		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})
 		require.NoError(f, err)
 		require.Equal(f, newest.ID, restored.ID)
 		require.Len(f, f.scanRows("latest"), rowCount)
@@ -112,26 +113,20 @@ func (f fixture) expireCellBeforeBackwardStep() {
 	f.coverPastInstants()
 }
 
-func TestLatestStateWithoutTTLAfterABackwardStepIsRefusedInItsOwnCluster(t *testing.T) {
-	runWithRetention(t, time.Hour, func(f fixture) {
-		f.expireCellBeforeBackwardStep()
-		f.requireRestoreFailure("latest", RestoreOptions{ShouldRemoveTTL: true}, "cluster time has not reached")
-	})
-}
-
 func TestLatestStateAfterABackwardStepHasNoCellThatExpiredBeforeIt(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithRetention(t, time.Hour, func(f fixture) {
 		f.expireCellBeforeBackwardStep()
 		expected := f.scanRows(sourceName)
 		require.Len(f, expected[1].Cells, 1)
-		rows := f.restoreRows("latest", RestoreOptions{})
-		openbug.RequireCorrect(f.T, assert.ObjectsAreEqual(expected, rows), "the restored table has a cell that had expired in the source")
+		f.requireRestoreFailure("latest", RestoreOptions{}, "cluster time has not reached")
+		f.requireRestoreFailure("latest", RestoreOptions{ShouldRemoveTTL: true}, "cluster time has not reached")
+		time.Sleep(10 * time.Minute)
+		require.Equal(f, expected, f.restoreRows("latest", RestoreOptions{}))
 	})
 }
 
-// removeRetentionAfterBackwardStep leaves segments whose times are ahead of cluster time, and differ between regions.
-func (f fixture) removeRetentionAfterBackwardStep() {
+// followBackwardStep leaves segments whose times are ahead of cluster time, and differ between regions.
+func (f fixture) followBackwardStep() {
 	f.coverPastInstants()
 	f.stepClusterTime(10 * time.Minute)
 	f.writeRows(0, rowCount, 10)
@@ -139,6 +134,10 @@ func (f fixture) removeRetentionAfterBackwardStep() {
 	f.writeRows(0, 1, 10)
 	f.writeRows(0, 1, 10)
 	f.coverPastInstants()
+}
+
+func (f fixture) removeRetentionAfterBackwardStep() {
+	f.followBackwardStep()
 	require.NoError(f, f.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Duration)}))
 }
 
@@ -166,23 +165,26 @@ func TestPruneKeepsTheSegmentsOfABackupThatFollowsOneWithoutACursor(t *testing.T
 }
 
 func TestPruneAfterABackwardStepDeletesTheSegmentsBeforeARenewedRetention(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithRetention(t, time.Hour, func(f fixture) {
 		f.removeRetentionAfterBackwardStep()
-		require.NoError(f, f.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		renewal := client.TableChange{ChangeRetention: new(time.Hour)}
+		require.ErrorContains(f, f.table.Alter(f.Context(), renewal), "set the retention after that time")
+		for f.table.Alter(f.Context(), renewal) != nil {
+			time.Sleep(5 * time.Second)
+		}
 		f.createBackup()
 		_, err := Prune(f.Context(), f.store, 1, false)
 		require.NoError(f, err)
-		segmentCount := len(f.listObjects(segmentDirectory))
-		openbug.RequireCorrect(f.T, segmentCount == 0, "%d segments from before the only backup remain", segmentCount)
+		require.Empty(f, f.listObjects(segmentDirectory))
 	})
 }
 
 func TestFollowStartsWithARetentionThatWasRenewedAfterABackwardStep(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runWithRetention(t, time.Hour, func(f fixture) {
-		f.removeRetentionAfterBackwardStep()
-		require.NoError(f, f.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		f.followBackwardStep()
+		require.NoError(f, f.table.Drop(f.Context()))
+		require.NoError(f, f.table.Undrop(f.Context())) // It renews the retention.
 		f.createBackup()
 		err := f.startFollower(f.store, time.Hour)()
 		openbug.RequireCorrect(f.T, errors.Is(err, context.Canceled), "the command has ended: %v", err)

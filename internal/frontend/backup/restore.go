@@ -233,14 +233,14 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		}
 		times := pointintime.ReplayTimes{
 			BaseTime: j.getBaseTime(), Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds,
-			IsLocal: j.manifest.ClusterId == j.clusterID, IsLatest: j.replay.requestedKeys == nil,
+			IsLocal: j.manifest.ClusterId == j.clusterID,
 		}
 		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, times, j.replay.readChanges(ctx, j.options.Progress))
 		if err != nil {
 			return fmt.Errorf("%w; no table was changed", err)
 		}
 		j.changeCount, restoreOptions.ShouldRemoveTTL = staging.ChangeCount, options.ShouldRemoveTTL
-		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && times.IsLatest { // No other restore has every stored write.
+		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && options.At.IsZero() { // No other restore has every stored write.
 			staging.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }
 		}
 		err = j.restoreSnapshot(ctx, table, exists, options, func() error { return j.restoreStaging(ctx, table, staging, restoreOptions) })
