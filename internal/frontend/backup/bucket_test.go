@@ -75,6 +75,9 @@ func TestBackupToS3(t *testing.T) {
 	location, directory := startS3Server(t), t.TempDir()
 	f := startProcesses(t, location, directory)
 	checkIncrementalBackups(f)
+	versions, err := ListNoncurrentVersions(t.Context(), f.store)
+	require.NoError(t, err)
+	require.Empty(t, versions)
 
 	object := f.listObjects(backupfile.Directory)[0]
 	require.NoError(t, putBytes(t.Context(), f.store, object.Name, make([]byte, object.SizeBytes)))

@@ -62,7 +62,7 @@ func Create(ctx context.Context, cluster *client.Client, tableName string, store
 func checkDestination(ctx context.Context, store objectstore.Store) error {
 	objects, err := listObjects(ctx, store, "")
 	if len(objects) == 0 || slices.ContainsFunc(objects, func(object objectstore.Object) bool {
-		return slices.Contains([]string{completeDirectory, runningDirectory, segmentDirectory, backupfile.Directory}, object.Name+"/")
+		return slices.Contains(locationDirectories, object.Name+"/")
 	}) {
 		return err
 	}

@@ -32,7 +32,7 @@ func (s *session) runTransfer(ctx context.Context, newRequest func() *pb.Transfe
 		request := newRequest()
 		if bucket, isBucket := s.store.(*objectstore.Bucket); isBucket {
 			relay = (*transfer).grantSteps
-			if request.Bucket, err = bucket.GetLocation(); err != nil {
+			if request.Bucket, err = bucket.GetLocation(ctx); err != nil {
 				return err
 			}
 		}

@@ -1,13 +1,12 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -24,8 +23,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-const locationHelp = "LOCATION is a directory of this machine, or s3://BUCKET[/PREFIX]. S3 needs --s3-endpoint, and\n" +
-	"AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment or an AWS profile."
+const locationHelp = "LOCATION is a directory of this machine, or s3://BUCKET[/PREFIX]. S3 takes its credentials, endpoint\n" +
+	"and region from the environment and the AWS profile, as the AWS SDK does."
 
 // locationFlags complete an argument that names where backups are.
 type locationFlags struct{ endpoint, region string }
@@ -33,12 +32,12 @@ type locationFlags struct{ endpoint, region string }
 func addLocationFlags(command *cobra.Command) *locationFlags {
 	flags := &locationFlags{}
 	command.Long = cmp.Or(command.Long, command.Short+".") + "\n\n" + locationHelp
-	command.Flags().StringVar(&flags.endpoint, "s3-endpoint", "", "`URL` of the S3 service (default $AWS_ENDPOINT_URL_S3 or $AWS_ENDPOINT_URL)")
-	command.Flags().StringVar(&flags.region, "s3-region", "", "`NAME` of the bucket's region (default $AWS_REGION or us-east-1)")
+	command.Flags().StringVar(&flags.endpoint, "s3-endpoint", "", "`URL` of the S3 service (default $AWS_ENDPOINT_URL_S3, $AWS_ENDPOINT_URL or that of the AWS profile)")
+	command.Flags().StringVar(&flags.region, "s3-region", "", "`NAME` of the bucket's region (default $AWS_REGION, that of the AWS profile, or us-east-1)")
 	return flags
 }
 
-func (f *locationFlags) openStore(location string) (objectstore.Store, error) {
+func (f *locationFlags) openStore(ctx context.Context, location string) (objectstore.Store, error) {
 	path, isBucket := strings.CutPrefix(location, "s3://")
 	switch {
 	case location == "":
@@ -50,24 +49,8 @@ func (f *locationFlags) openStore(location string) (objectstore.Store, error) {
 	case !isBucket:
 		return objectstore.Directory(location), nil
 	}
-	bucket := &pb.Bucket{
-		EndpointUrl: cmp.Or(f.endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")),
-		Region:      cmp.Or(f.region, os.Getenv("AWS_REGION"), "us-east-1"),
-		AccessKeyId: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
-	}
-	bucket.Name, bucket.Prefix, _ = strings.Cut(strings.TrimRight(path, "/")+"/", "/")
-	switch {
-	case bucket.EndpointUrl == "":
-		return nil, errors.New("S3 needs the URL of the service in --s3-endpoint or AWS_ENDPOINT_URL")
-	case strings.ContainsAny(bucket.Name, ":@"):
-		return nil, errors.New("S3 credentials must be in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in an AWS profile, not in the URL")
-	}
-	store, err := objectstore.OpenBucket(bucket)
-	if err != nil {
-		return nil, err
-	}
-	_, err = store.GetLocation() // Missing credentials are reported before any request.
-	return store, err
+	name, prefix, _ := strings.Cut(strings.TrimRight(path, "/")+"/", "/")
+	return objectstore.OpenConfiguredBucket(ctx, &pb.Bucket{EndpointUrl: f.endpoint, Region: f.region, Name: name, Prefix: prefix})
 }
 
 // transferFlags are those of a command that copies files.
@@ -95,7 +78,7 @@ func addRateFlag(command *cobra.Command) func() (int64, error) {
 
 // runTransfer displays the progress of operate, which returns the summary.
 func (f transferFlags) runTransfer(action, location string, operate func(objectstore.Store, backup.Options, *progressDisplay) (string, error)) error {
-	store, err := f.openStore(location)
+	store, err := f.openStore(f.command.Context(), location)
 	if err != nil {
 		return err
 	}
@@ -115,7 +98,7 @@ func (f transferFlags) runTransfer(action, location string, operate func(objects
 
 // followTable runs until the command is stopped.
 func (f transferFlags) followTable(run *invocation, tableName, location string, backupInterval time.Duration) error {
-	store, err := f.openStore(location)
+	store, err := f.openStore(f.command.Context(), location)
 	options := backup.FollowOptions{BackupInterval: backupInterval}
 	if err == nil {
 		options.BytesPerSecond, err = f.parseRate()
@@ -138,8 +121,8 @@ func describeFiles(fileCount int, sizeBytes int64) string {
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "backup TABLE LOCATION", Short: "Copy a table, as it is at one instant, to a directory or to S3", Args: requireArguments(2, 2),
-		Long: "Take a snapshot of TABLE, and copy those of its files that LOCATION lacks. So the same command\n" +
-			"continues an interrupted backup. `regiondb backups` lists and prunes the results.\n\n" +
+		Long: "Take a snapshot of TABLE, and copy those of its files that LOCATION lacks or has damaged. So the same\n" +
+			"command continues an interrupted backup. `regiondb backups` lists and prunes the results.\n\n" +
 			"With --follow, also store the table's changes every 3 s until the command is stopped, so that\n" +
 			"`restore --at` can choose any instant. TABLE needs a change retention. The same command resumes.",
 		Example: "  regiondb backup readings /backups/readings\n  regiondb backup readings s3://grid/backups --s3-endpoint https://s3.example.com",
@@ -231,66 +214,4 @@ func newRestoreCommand() *cobra.Command {
 		}
 		return nil
 	})
-}
-
-func newBackupsCommand() *cobra.Command {
-	list := &cobra.Command{Use: "list LOCATION", Short: "List the backups in a directory or in S3"}
-	isJSON := addJSONFlag(list)
-	prune := &cobra.Command{Use: "prune LOCATION --keep N", Short: "Delete old backups, and the files that only they need"}
-	keptCount := prune.Flags().Int("keep", 0, "keep the newest `N` backups of each table")
-	isDryRun := prune.Flags().Bool("dry-run", false, "say what would be deleted, and delete nothing")
-	cobra.CheckErr(prune.MarkFlagRequired("keep"))
-	return newCommandGroup("backups", "List and prune backups",
-		newStoreCommand(list, func(store objectstore.Store, output printer) error {
-			backups, err := backup.List(list.Context(), store)
-			if err != nil {
-				return err
-			} else if *isJSON {
-				return output.printJSON(backups)
-			}
-			var rows [][]any
-			for _, info := range backups {
-				covered := "-"
-				if !info.CoveredFrom.IsZero() {
-					covered = info.CoveredFrom.Format(time.RFC3339Nano) + "/" + info.CoveredUntil.Format(time.RFC3339Nano)
-				}
-				rows = append(rows, []any{cmp.Or(info.ID, "-"), info.Table, info.Time.Format(time.RFC3339), info.RegionCount, info.FileCount, humanize.IBytes(uint64(info.SizeBytes)), covered, info.State})
-			}
-			output.printTable("BACKUP\tTABLE\tTIME\tREGIONS\tFILES\tSIZE\tCOVERS\tSTATE", rows)
-			return nil
-		}),
-		newStoreCommand(prune, func(store objectstore.Store, _ printer) error {
-			pruned, err := backup.Prune(prune.Context(), store, *keptCount, *isDryRun)
-			if err != nil {
-				return err
-			}
-			outcome := "deleted"
-			if *isDryRun {
-				outcome = "would delete"
-			}
-			for _, deleted := range append(pruned.BackupIDs, describeFiles(pruned.FileCount, pruned.SizeBytes)) {
-				fmt.Fprintln(prune.OutOrStdout(), outcome, deleted)
-			}
-			if pruned.SparedFileCount > 0 {
-				fmt.Fprintf(prune.ErrOrStderr(), "kept %s of backups that are running or were interrupted; prune again 20 minutes after an interruption\n",
-					describeFiles(pruned.SparedFileCount, pruned.SparedBytes))
-			}
-			return nil
-		}),
-	)
-}
-
-// newStoreCommand completes a command whose only argument is a LOCATION, and that needs no cluster.
-func newStoreCommand(command *cobra.Command, run func(objectstore.Store, printer) error) *cobra.Command {
-	flags := addLocationFlags(command)
-	command.Args = requireArguments(1, 1)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		store, err := flags.openStore(arguments[0])
-		if err != nil {
-			return err
-		}
-		output := bufio.NewWriter(command.OutOrStdout())
-		return cmp.Or(run(store, printer{output}), output.Flush())
-	}
-	return command
 }

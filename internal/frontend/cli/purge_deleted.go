@@ -1,17 +1,20 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
+	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -32,7 +35,7 @@ func newPurgeDeletedCommand() *cobra.Command {
 		var backupHolders [][]any
 		otherTableNames := map[string]bool{}
 		for _, location := range *locations {
-			store, err := locationFlags.openStore(location)
+			store, err := locationFlags.openStore(run.ctx, location)
 			if err != nil {
 				return err
 			}
@@ -40,6 +43,7 @@ func newPurgeDeletedCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			backupHolders = append(backupHolders, listVersionHolders(run.ctx, store)...)
 			for _, info := range backups {
 				if info.Table == tableName || info.Table == "" { // An unreadable backup has no table.
 					advice := "back up again, then `regiondb backups prune --keep 1`; if it is of a dropped table, first delete backups/ID"
@@ -82,6 +86,17 @@ func newPurgeDeletedCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+func listVersionHolders(ctx context.Context, store objectstore.Store) [][]any {
+	switch versions, err := backup.ListNoncurrentVersions(ctx, store); {
+	case err != nil:
+		return [][]any{{"any noncurrent versions in " + store.String(), "-", "check that the bucket has no versioning: " + escapeText(err.Error())}}
+	case len(versions) > 0:
+		return [][]any{{english.Plural(len(versions), "noncurrent version", "") + " in " + store.String(), "-", "`regiondb backups prune --keep 1 --noncurrent-versions delete`"}}
+	default:
+		return nil
+	}
 }
 
 // listClusterHolders adds the other tables that have a snapshot to otherTableNames.

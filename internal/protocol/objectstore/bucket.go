@@ -1,7 +1,9 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
@@ -10,12 +12,15 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -27,55 +32,18 @@ const (
 	// An object of up to maxSinglePutBytes is streamed in one request, which needs no
 	// buffer and leaves no incomplete multipart upload behind.
 	maxSinglePutBytes = 5 << 30
+	partBytes         = 16 << 20
+	maxPartCount      = 10_000
 	statConcurrency   = 32
-	// stallTimeout equals the transport's timeout for a response's header.
-	stallTimeout = time.Minute
 )
-
-// getTransport lets all buckets of a process share their idle connections.
-var getTransport = sync.OnceValues(func() (*http.Transport, error) { return newTransport(stallTimeout) })
-
-// newTransport returns a transport whose connections fail once they have moved no byte for timeout.
-func newTransport(timeout time.Duration) (*http.Transport, error) {
-	transport, err := minio.DefaultTransport(true)
-	if err != nil {
-		return nil, err
-	}
-	dial := transport.DialContext
-	transport.IdleConnTimeout = timeout / 2
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return timedConnection{connection, timeout}, nil
-	}
-	return transport, nil
-}
-
-// timedConnection extends both deadlines with each call, because a read is pending throughout an upload.
-type timedConnection struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (c timedConnection) Read(buffer []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.timeout)) // Only a closed connection refuses it.
-	return c.Conn.Read(buffer)
-}
-
-func (c timedConnection) Write(buffer []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.timeout))
-	return c.Conn.Write(buffer)
-}
 
 // Bucket is a Store in S3-compatible storage. It sends each request once.
 type Bucket struct {
-	location    *pb.Bucket
-	credentials *credentials.Credentials
-	client      *minio.Client
-	// A missing host name or credential is a wrong setting until it has been found once, and then an outage.
-	hasResolvedHost, hasFoundCredentials atomic.Bool
+	location *pb.Bucket
+	client   *s3.Client
+	// A missing host name is a wrong setting until it has been found once, and then an outage.
+	hasResolvedHost        atomic.Bool
+	hasCreatedDeleteMarker atomic.Bool
 }
 
 // ReopenBucket is OpenBucket for the result of GetLocation in a process that has reached the storage.
@@ -87,43 +55,38 @@ func ReopenBucket(location *pb.Bucket) (*Bucket, error) {
 	return b, err
 }
 
-// OpenBucket performs no I/O. If location has no access key, the credentials are those of
-// the AWS profile, which is read again when they expire.
+// OpenBucket performs no I/O, and uses nothing but location.
 func OpenBucket(location *pb.Bucket) (*Bucket, error) {
+	return newBucket(location, credentials.NewStaticCredentialsProvider(location.AccessKeyId, location.SecretAccessKey, location.SessionToken))
+}
+
+func newBucket(location *pb.Bucket, provider aws.CredentialsProvider) (*Bucket, error) {
 	endpoint, err := url.Parse(location.EndpointUrl)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Hostname() == "" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		// The message omits the URL, which may hold a password.
 		return nil, rpc.Errorf(rpc.CodeInvalid, "the S3 endpoint must have the form https://HOST[:PORT] or http://HOST[:PORT]")
+	} else if location.Name == "" || strings.ContainsAny(location.Name, ":@") {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "the location must have the form s3://BUCKET[/PREFIX], with the credentials in the environment or an AWS profile, not in the URL")
+	} else if !smithyhttp.ValidHostLabel(location.Region) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "the S3 region is %q, expected letters, digits and hyphens", location.Region)
 	}
 	transport, err := getTransport()
-	if err != nil {
-		return nil, err
-	}
-	b := &Bucket{location: location, credentials: credentials.NewStaticV4(location.AccessKeyId, location.SecretAccessKey, location.SessionToken)}
-	if location.AccessKeyId == "" {
-		b.credentials = credentials.NewFileAWSCredentials("", "")
-	}
-	b.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: b.credentials, Secure: endpoint.Scheme == "https", Region: location.Region, Transport: transport, MaxRetries: 1,
-	})
-	if err != nil {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "S3 endpoint: %w", err)
-	}
-	return b, nil
+	return &Bucket{location: location, client: s3.New(s3.Options{
+		BaseEndpoint: &location.EndpointUrl, Region: location.Region, Credentials: provider, Retryer: aws.NopRetryer{},
+		UsePathStyle: !strings.HasSuffix(endpoint.Hostname(), ".aliyuncs.com"), // That service needs the bucket as a subdomain.
+		HTTPClient:   &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+		// Every service takes a Content-MD5, but not the checksums that follow the content.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		ContinueHeaderThresholdBytes: -1,
+	})}, err
 }
 
 // GetLocation returns what another process needs to open the same store now.
-func (b *Bucket) GetLocation() (*pb.Bucket, error) {
-	keys, err := b.credentials.GetWithContext(nil)
-	if err == nil && (keys.AccessKeyID == "" || keys.SecretAccessKey == "") {
-		err = errors.New("no access key or no secret key")
+func (b *Bucket) GetLocation(ctx context.Context) (*pb.Bucket, error) {
+	keys, err := b.client.Options().Credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "refresh the S3 credentials: %w", err)
 	}
-	if err != nil && b.hasFoundCredentials.Load() {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "refresh the S3 credentials of the AWS profile: %w", err)
-	} else if err != nil {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "S3 credentials must be in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in an AWS profile: %w", err)
-	}
-	b.hasFoundCredentials.Store(true)
 	location := proto.CloneOf(b.location)
 	location.AccessKeyId, location.SecretAccessKey, location.SessionToken = keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken
 	return location, nil
@@ -131,19 +94,27 @@ func (b *Bucket) GetLocation() (*pb.Bucket, error) {
 
 func (b *Bucket) String() string { return "s3://" + b.location.Name + "/" + b.location.Prefix }
 
+func (b *Bucket) getKey(name string) *string { return new(b.location.Prefix + name) }
+
 func (b *Bucket) translateError(action, name string, err error) error {
 	// An error with a code is that of an object's content.
 	if _, hasCode := errors.AsType[*rpc.Error](err); err == nil || hasCode {
 		return err
 	}
-	code, response := rpc.CodeUnavailable, minio.ToErrorResponse(err)
+	code, status, refusalCode := rpc.CodeUnavailable, 0, ""
+	if response, isResponse := errors.AsType[*smithyhttp.ResponseError](err); isResponse {
+		status = response.HTTPStatusCode()
+	}
+	if refusal, isRefusal := errors.AsType[smithy.APIError](err); isRefusal {
+		refusalCode = refusal.ErrorCode()
+	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	lookup, _ := errors.AsType[*net.DNSError](err)
 	switch {
-	case response.StatusCode == http.StatusNotFound:
+	case status == http.StatusNotFound:
 		code = rpc.CodeNotFound
-	case transientStatuses[response.StatusCode], transientCodes[response.Code]:
-	case response.StatusCode >= http.StatusMultipleChoices && response.StatusCode < http.StatusInternalServerError,
+	case transientStatuses[status], transientCodes[refusalCode]:
+	case status >= http.StatusMultipleChoices && status < http.StatusInternalServerError,
 		isUntrusted, lookup != nil && lookup.IsNotFound && !b.hasResolvedHost.Load():
 		code = rpc.CodeInvalid
 	}
@@ -162,29 +133,69 @@ const statusClientClosedRequest = 499
 // transientStatuses are transient with any body, because a proxy sends no S3 error code.
 var transientStatuses = map[int]bool{http.StatusRequestTimeout: true, http.StatusTooManyRequests: true, statusClientClosedRequest: true}
 
-// PutObject implements Store. It holds the object in memory, or one part at a time of one
-// above maxSinglePutBytes.
+func encodeMD5(digest []byte) *string { return new(base64.StdEncoding.EncodeToString(digest)) }
+
+// PutObject implements Store. It holds the object in memory, or one part at a time.
 func (b *Bucket) PutObject(ctx context.Context, name string, content io.Reader, sizeBytes int64) error {
-	_, err := b.client.PutObject(ctx, b.location.Name, b.location.Prefix+name, content, sizeBytes,
-		minio.PutObjectOptions{DisableMultipart: sizeBytes <= maxSinglePutBytes, SendContentMd5: true})
-	return b.translateError("write", name, err)
+	if sizeBytes > maxSinglePutBytes {
+		return b.translateError("write", name, b.putParts(ctx, name, content, max(partBytes, sizeBytes/maxPartCount+1)))
+	}
+	object, err := io.ReadAll(content)
+	if err != nil {
+		return err
+	}
+	digest := md5.Sum(object)
+	return b.StreamObject(ctx, name, bytes.NewReader(object), sizeBytes, digest[:])
 }
 
 // StreamObject is PutObject without the buffer. The storage refuses content that does not
-// arrive with contentMD5. Not every service can take a checksum after the content.
+// arrive with contentMD5.
 func (b *Bucket) StreamObject(ctx context.Context, name string, content io.Reader, sizeBytes int64, contentMD5 []byte) error {
 	if sizeBytes > maxSinglePutBytes {
 		return b.PutObject(ctx, name, content, sizeBytes)
 	}
-	_, err := minio.Core{Client: b.client}.PutObject(ctx, b.location.Name, b.location.Prefix+name, content, sizeBytes,
-		base64.StdEncoding.EncodeToString(contentMD5), "", minio.PutObjectOptions{})
+	request := &s3.PutObjectInput{Bucket: &b.location.Name, Key: b.getKey(name), Body: content, ContentLength: &sizeBytes, ContentMD5: encodeMD5(contentMD5)}
+	_, err := b.client.PutObject(ctx, request, s3.WithAPIOptions(signer.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	return b.translateError("write", name, err)
+}
+
+func (b *Bucket) putParts(ctx context.Context, name string, content io.Reader, maxPartBytes int64) error {
+	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.location.Name, Key: b.getKey(name)})
+	if err != nil {
+		return err
+	}
+	var part bytes.Buffer
+	completed := &types.CompletedMultipartUpload{}
+	for number := int32(1); err == nil; number++ {
+		part.Reset()
+		if _, err = part.ReadFrom(io.LimitReader(content, maxPartBytes)); err != nil || part.Len() == 0 {
+			break
+		}
+		digest := md5.Sum(part.Bytes())
+		var stored *s3.UploadPartOutput
+		stored, err = b.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: &b.location.Name, Key: b.getKey(name), UploadId: upload.UploadId, PartNumber: &number, Body: bytes.NewReader(part.Bytes()), ContentMD5: encodeMD5(digest[:]),
+		})
+		if err == nil {
+			completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: new(number), ETag: stored.ETag})
+		}
+	}
+	if err == nil {
+		_, err = b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &b.location.Name, Key: b.getKey(name), UploadId: upload.UploadId, MultipartUpload: completed})
+	}
+	if err != nil { // A lifecycle rule removes the parts if this fails too.
+		_, _ = b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.location.Name, Key: b.getKey(name), UploadId: upload.UploadId})
+	}
+	return err
 }
 
 // OpenObject implements Store.
 func (b *Bucket) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.location.Name, b.location.Prefix+name, minio.GetObjectOptions{})
-	return download{body, b, name}, b.translateError("read", name, err)
+	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.location.Name, Key: b.getKey(name)})
+	if err != nil {
+		return nil, b.translateError("read", name, err)
+	}
+	return download{object.Body, b, name}, nil
 }
 
 // download tells a broken connection from the end of an object.
@@ -205,39 +216,49 @@ func (d download) Read(buffer []byte) (int, error) {
 // ListObjects implements Store.
 func (b *Bucket) ListObjects(ctx context.Context, directory string) (objects []Object, _ error) {
 	var tieredIndexes []int
-	for info := range b.client.ListObjectsIter(ctx, b.location.Name, minio.ListObjectsOptions{Prefix: b.location.Prefix + directory}) {
-		if info.Err != nil {
-			return nil, b.translateError("list", directory, info.Err)
+	for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.location.Name, Prefix: b.getKey(directory), Delimiter: new("/")}); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, b.translateError("list", directory, err)
+		} else if aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "list %v%s: the listing is truncated, but has no continuation token", b, directory)
 		}
-		name := strings.TrimPrefix(info.Key, b.location.Prefix)
-		if name == directory {
-			continue
+		for _, subdirectory := range page.CommonPrefixes {
+			page.Contents = append(page.Contents, types.Object{Key: subdirectory.Prefix})
 		}
-		if info.StorageClass == "INTELLIGENT_TIERING" {
-			tieredIndexes = append(tieredIndexes, len(objects))
+		for _, listed := range page.Contents {
+			name := strings.TrimPrefix(aws.ToString(listed.Key), b.location.Prefix)
+			if name == directory {
+				continue
+			} else if listed.StorageClass == types.ObjectStorageClassIntelligentTiering {
+				tieredIndexes = append(tieredIndexes, len(objects))
+			}
+			isArchived := listed.StorageClass == types.ObjectStorageClassGlacier || listed.StorageClass == types.ObjectStorageClassDeepArchive
+			objects = append(objects, Object{strings.TrimSuffix(name, "/"), aws.ToInt64(listed.Size), aws.ToTime(listed.LastModified), isArchived})
 		}
-		objects = append(objects, Object{strings.TrimSuffix(name, "/"), info.Size, info.LastModified, info.StorageClass == "GLACIER" || info.StorageClass == "DEEP_ARCHIVE"})
 	}
-	if ctx.Err() == nil { // Every command begins with a listing.
-		b.hasResolvedHost.Store(true)
-	}
+	b.hasResolvedHost.Store(true) // Every command begins with a listing.
 	// A listing does not show the archive tiers of that class.
 	var group errgroup.Group
 	group.SetLimit(statConcurrency)
 	for _, index := range tieredIndexes {
 		group.Go(func() error {
-			info, err := b.client.StatObject(ctx, b.location.Name, b.location.Prefix+objects[index].Name, minio.StatObjectOptions{})
-			objects[index].IsArchived = info.Headers.Get("X-Amz-Archive-Status") != ""
+			info, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.location.Name, Key: b.getKey(objects[index].Name)})
 			if err != nil { // The refusal of a HEAD has no code, and the object may be gone: list again.
 				return rpc.Errorf(rpc.CodeUnavailable, "inspect %v%s: %w", b, objects[index].Name, err)
 			}
+			objects[index].IsArchived = info.ArchiveStatus != ""
 			return nil
 		})
 	}
-	return objects, errors.Join(group.Wait(), ctx.Err()) // A canceled listing ends early without an error.
+	return objects, group.Wait()
 }
 
-// DeleteObject implements Store.
+// DeleteObject implements Store. A bucket with versioning keeps the content as a Version.
 func (b *Bucket) DeleteObject(ctx context.Context, name string) error {
-	return b.translateError("delete", name, b.client.RemoveObject(ctx, b.location.Name, b.location.Prefix+name, minio.RemoveObjectOptions{}))
+	deleted, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.location.Name, Key: b.getKey(name)})
+	if err == nil && aws.ToBool(deleted.DeleteMarker) {
+		b.hasCreatedDeleteMarker.Store(true)
+	}
+	return b.translateError("delete", name, err)
 }

@@ -1,17 +1,18 @@
 package objectstore
 
 import (
+	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -21,10 +22,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-func openMockBucket(t *testing.T, accessKeyID string, handler http.HandlerFunc) *Bucket {
+const emptyListing = "<ListBucketResult></ListBucketResult>"
+
+func openMockBucket(t *testing.T, handler http.HandlerFunc) *Bucket {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	bucket, err := OpenBucket(&pb.Bucket{EndpointUrl: server.URL, Region: "us-east-1", Name: "grid", AccessKeyId: accessKeyID, SecretAccessKey: "secret"})
+	bucket, err := OpenBucket(&pb.Bucket{EndpointUrl: server.URL, Region: "us-east-1", Name: "grid", AccessKeyId: "operator", SecretAccessKey: "secret"})
 	require.NoError(t, err)
 	return bucket
 }
@@ -37,10 +40,9 @@ func refuseRequest(response http.ResponseWriter, code string) {
 func TestDamagedUploadIsRefusedAndWorthARetry(t *testing.T) {
 	const content = "<content>"
 	isDamaging := false
-	bucket := openMockBucket(t, "operator", func(response http.ResponseWriter, request *http.Request) {
-		body, err := io.ReadAll(request.Body)
+	bucket := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		received, err := io.ReadAll(request.Body)
 		assert.NoError(t, err)
-		received := regexp.MustCompile(content).Find(body) // The body has signed chunks.
 		if isDamaging {
 			received[1] ^= 1
 		}
@@ -59,7 +61,7 @@ func TestDamagedUploadIsRefusedAndWorthARetry(t *testing.T) {
 
 func TestListingMarksArchivedObjects(t *testing.T) {
 	expected := map[string]bool{"STANDARD": false, "GLACIER_IR": false, "GLACIER": true, "DEEP_ARCHIVE": true, "INTELLIGENT_TIERING": false, "INTELLIGENT_TIERING.archived": true}
-	bucket := openMockBucket(t, "operator", func(response http.ResponseWriter, request *http.Request) {
+	bucket := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodHead {
 			if strings.HasSuffix(request.URL.Path, ".archived") {
 				response.Header().Set("X-Amz-Archive-Status", "ARCHIVE_ACCESS")
@@ -82,26 +84,58 @@ func TestListingMarksArchivedObjects(t *testing.T) {
 	require.Equal(t, expected, isArchived)
 }
 
-func TestExpiredSessionTokenIsReadAgainFromTheProfile(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "credentials")
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
-	t.Setenv("AWS_CONFIG_FILE", path+".absent")
-	t.Setenv("AWS_PROFILE", "backup")
-	writeToken := func(token string) {
-		require.NoError(t, os.WriteFile(path, []byte("[backup]\naws_access_key_id=id\naws_secret_access_key=secret\naws_session_token="+token), 0o600))
+// The dial function is replaced, so the test resolves no name and opens no socket.
+func TestBucketDialsOnlyItsEndpoint(t *testing.T) {
+	original, addresses := getTransport, make(chan string, 1)
+	defer func() { getTransport = original }()
+	getTransport = func() (*http.Transport, error) {
+		return &http.Transport{DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+			addresses <- address
+			return nil, errors.New("the test opens no connection")
+		}}, nil
 	}
-	bucket := openMockBucket(t, "", func(response http.ResponseWriter, request *http.Request) {
-		if request.Header.Get("X-Amz-Security-Token") != "second" {
-			refuseRequest(response, "ExpiredToken")
+	for _, host := range []string{"s3.eu-central-1.amazonaws.com", "s3.amazonaws.com", "bucket.vpce-1a.s3.eu-central-1.vpce.amazonaws.com"} {
+		bucket, err := OpenBucket(&pb.Bucket{EndpointUrl: "https://" + host, Region: "us-east-1", Name: "grid", AccessKeyId: "id", SecretAccessKey: "secret"})
+		require.NoError(t, err)
+		_, err = bucket.ListObjects(t.Context(), "")
+		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+		require.Equal(t, host+":443", <-addresses)
+	}
+}
+
+func TestBucketFollowsNoRedirect(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("another endpoint got a request") }))
+	defer other.Close()
+	bucket := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		http.Redirect(response, request, other.URL, http.StatusTemporaryRedirect)
+	})
+	_, err := bucket.ListObjects(t.Context(), "")
+	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
+}
+
+func TestUploadInPartsIsCompleteOrAborted(t *testing.T) {
+	var requests []string
+	bucket := openMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		if number := request.URL.Query().Get("partNumber"); number != "" {
+			digest := md5.Sum(body)
+			assert.Equal(t, *encodeMD5(digest[:]), request.Header.Get("Content-MD5"))
+			requests = append(requests, number+"="+string(body))
 			return
 		}
-		response.WriteHeader(http.StatusNoContent)
+		requests = append(requests, fmt.Sprint(request.Method, strings.Count(string(body), "<Part>")))
+		fmt.Fprint(response, "<Result><UploadId>1</UploadId></Result>")
 	})
-	writeToken("first")
-	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(bucket.DeleteObject(t.Context(), "a")))
-	writeToken("second")
-	require.NoError(t, bucket.DeleteObject(t.Context(), "a"))
-	location, err := bucket.GetLocation()
-	require.NoError(t, err)
-	require.Equal(t, "second", location.SessionToken)
+	require.NoError(t, bucket.putParts(t.Context(), "a", strings.NewReader("abcde"), 2))
+	require.Equal(t, []string{"POST0", "1=ab", "2=cd", "3=e", "POST3"}, requests)
+	requests = nil
+	require.ErrorIs(t, bucket.putParts(t.Context(), "a", io.MultiReader(strings.NewReader("abc"), iotest.ErrReader(net.ErrClosed)), 2), net.ErrClosed)
+	require.Equal(t, []string{"POST0", "1=ab", "DELETE0"}, requests)
+}
+
+func TestFailureOfTheContentKeepsItsCode(t *testing.T) {
+	bucket := openMockBucket(t, func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
+	content := io.MultiReader(strings.NewReader("a"), iotest.ErrReader(rpc.Errorf(rpc.CodeCorrupt, "injected")))
+	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(bucket.StreamObject(t.Context(), "a", content, 2, make([]byte, md5.Size))))
 }

@@ -4,7 +4,7 @@
 //   - An object is visible under its name only when it is complete and durable. A write
 //     succeeds only if the storage has the bytes that were sent.
 //   - A missing object is an rpc.CodeNotFound. Only rpc.CodeUnavailable is worth a retry.
-//   - A bucket uses only the endpoint that it is given, and asks no metadata service for credentials.
+//   - A bucket uses only the endpoint that it is given, follows no redirect, and asks no metadata service for credentials.
 package objectstore
 
 import (

@@ -7,8 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -35,8 +33,7 @@ func TestStalledConnectionFails(t *testing.T) {
 	}))
 	defer server.Close()
 	defer close(released)
-	transport, err := newTransport(200 * time.Millisecond)
-	require.NoError(t, err)
+	transport := newTransport(200 * time.Millisecond)
 	transport.Proxy = nil
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
@@ -53,27 +50,12 @@ func TestStalledConnectionFails(t *testing.T) {
 	}
 }
 
-func TestMissingHostOrCredentialsAreTransientOnceFound(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "credentials")
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
-	t.Setenv("AWS_CONFIG_FILE", path+".absent")
-	t.Setenv("AWS_PROFILE", "backup")
-	bucket := openMockBucket(t, "", func(response http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(response, "<ListBucketResult></ListBucketResult>")
-	})
-	requireCodes := func(expected rpc.Code) {
-		_, err := bucket.GetLocation()
-		require.Equal(t, expected, rpc.GetCode(err))
-		require.Equal(t, expected, rpc.GetCode(bucket.translateError("write", "a", &net.DNSError{IsNotFound: true})))
-	}
-	requireCodes(rpc.CodeInvalid)
-	require.NoError(t, os.WriteFile(path, []byte("[backup]\naws_access_key_id=id\naws_secret_access_key=secret"), 0o600))
-	_, err := bucket.GetLocation()
+func TestMissingHostIsTransientOnceFound(t *testing.T) {
+	bucket := openMockBucket(t, func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, emptyListing) })
+	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(bucket.translateError("write", "a", &net.DNSError{IsNotFound: true})))
+	_, err := bucket.ListObjects(t.Context(), "")
 	require.NoError(t, err)
-	_, err = bucket.ListObjects(t.Context(), "")
-	require.NoError(t, err)
-	require.NoError(t, os.Remove(path))
-	requireCodes(rpc.CodeUnavailable)
+	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(bucket.translateError("write", "a", &net.DNSError{IsNotFound: true})))
 }
 
 func TestFullDirectoryIsWorthARetryButAWrongPathIsNot(t *testing.T) {
@@ -86,7 +68,7 @@ func TestFullDirectoryIsWorthARetryButAWrongPathIsNot(t *testing.T) {
 
 func TestProxyTimeoutIsTransient(t *testing.T) {
 	for status, expected := range map[int]rpc.Code{408: rpc.CodeUnavailable, 499: rpc.CodeUnavailable, 403: rpc.CodeInvalid} {
-		bucket := openMockBucket(t, "id", func(response http.ResponseWriter, _ *http.Request) {
+		bucket := openMockBucket(t, func(response http.ResponseWriter, _ *http.Request) {
 			http.Error(response, "<html></html>", status)
 		})
 		require.Equal(t, expected, rpc.GetCode(bucket.PutObject(t.Context(), "a", strings.NewReader("v"), 1)), status)
@@ -97,7 +79,7 @@ func TestConcurrentRequestConflictIsTransient(t *testing.T) {
 	for code, expected := range map[string]rpc.Code{
 		"OperationAborted": rpc.CodeUnavailable, "ConditionalRequestConflict": rpc.CodeUnavailable, "InvalidBucketState": rpc.CodeInvalid,
 	} {
-		bucket := openMockBucket(t, "id", func(response http.ResponseWriter, _ *http.Request) {
+		bucket := openMockBucket(t, func(response http.ResponseWriter, _ *http.Request) {
 			http.Error(response, "<Error><Code>"+code+"</Code></Error>", http.StatusConflict)
 		})
 		require.Equal(t, expected, rpc.GetCode(bucket.PutObject(t.Context(), "a", strings.NewReader("v"), 1)), code)

@@ -70,7 +70,7 @@ var backupMutants = []mutant{
 	},
 	{
 		"an upload has a checksum",
-		"protocol/objectstore/bucket.go", "SendContentMd5: true", "SendContentMd5: false",
+		"protocol/objectstore/bucket.go", ", ContentMD5: encodeMD5(contentMD5)", "",
 		"protocol/objectstore", "DamagedUpload",
 	},
 	{

@@ -1,0 +1,47 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// Version is the content that a bucket with versioning keeps of a deleted or replaced object.
+type Version struct {
+	Object
+	id *string
+}
+
+// ListNoncurrentVersions takes a directory as ListObjects does. A service without versioning has none.
+func (b *Bucket) ListNoncurrentVersions(ctx context.Context, directory string) (versions []Version, _ error) {
+	pages := s3.NewListObjectVersionsPaginator(b.client, &s3.ListObjectVersionsInput{Bucket: &b.location.Name, Prefix: b.getKey(directory)})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if response, isResponse := errors.AsType[*smithyhttp.ResponseError](err); isResponse && response.HTTPStatusCode() == http.StatusNotImplemented {
+			return nil, nil
+		} else if err != nil {
+			return nil, b.translateError("list the versions (s3:ListBucketVersions) of", directory, err)
+		}
+		for _, version := range page.Versions {
+			if !aws.ToBool(version.IsLatest) {
+				name := strings.TrimPrefix(aws.ToString(version.Key), b.location.Prefix)
+				versions = append(versions, Version{Object{Name: name, SizeBytes: aws.ToInt64(version.Size), ModificationTime: aws.ToTime(version.LastModified)}, version.VersionId})
+			}
+		}
+	}
+	return versions, nil
+}
+
+// DeleteVersion deletes the content for good.
+func (b *Bucket) DeleteVersion(ctx context.Context, version Version) error {
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.location.Name, Key: b.getKey(version.Name), VersionId: version.id})
+	return b.translateError("delete a version (s3:DeleteObjectVersion) of", version.Name, err)
+}
+
+// HasCreatedDeleteMarker reports whether a DeleteObject has shown that the bucket has versioning.
+func (b *Bucket) HasCreatedDeleteMarker() bool { return b.hasCreatedDeleteMarker.Load() }
