@@ -101,6 +101,7 @@ type TableInfo struct {
 	IsFollower bool
 
 	schemaVersion uint64
+	stored        *pb.Table
 	follower      struct {
 		id, writerToken uint64
 		mayHaveLostData bool
@@ -257,7 +258,7 @@ func encodeFamilies(families []Family) ([]*pb.Family, error) {
 func decodeTable(table *pb.Table) TableInfo {
 	info := TableInfo{
 		ID: table.Id, Name: table.Name, Families: decodeFamilies(table.Schema), Grants: map[string]Right{}, Attributes: table.Attributes,
-		ChangeRetention: table.Schema.GetChangeRetention(), IsFollower: table.Follower != nil, schemaVersion: table.Schema.GetVersion(),
+		ChangeRetention: table.Schema.GetChangeRetention(), IsFollower: table.Follower != nil, schemaVersion: table.Schema.GetVersion(), stored: table,
 	}
 	info.follower.sourceClock = table.Follower.GetSourceClock()
 	info.follower.id, info.follower.writerToken = table.Follower.GetId(), table.Follower.GetWriterToken()

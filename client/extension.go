@@ -43,6 +43,8 @@ func (extensions) RecordRangeDeletion(t *Table, ctx context.Context, keys Range)
 	return t.applyChange(ctx, "record a deletion from", &pb.AdminRequest{Operation: &pb.AdminRequest_RecordRangeDeletion{RecordRangeDeletion: deletion}})
 }
 
+func (extensions) GetStoredTable(info TableInfo) *pb.Table { return info.stored }
+
 func (extensions) GetFollower(info TableInfo) *pb.Follower {
 	return &pb.Follower{Id: info.follower.id, WriterToken: info.follower.writerToken, MayHaveLostData: info.follower.mayHaveLostData, SourceClock: info.follower.sourceClock}
 }

@@ -32,6 +32,8 @@ var (
 
 // The functions of the consumers of the change feed.
 var (
+	// GetStoredTable returns the record from which a TableInfo was decoded.
+	GetStoredTable = functions.GetStoredTable
 	// GetFollower returns the table's pb.Follower, or an empty one.
 	GetFollower = functions.GetFollower
 	// LoadTableRecord is Describe with every stored field.

@@ -214,16 +214,7 @@ func TestReplayKeepsTheCellsOfALocalHoldThatItsSegmentsLack(t *testing.T) {
 		require.Len(f, state.rows, rowCount)
 		time.Sleep(coverageDelay)
 		require.ErrorIs(f, stopFollower(), context.Canceled)
-		segments, err := listSegments(f.Context(), f.store)
-		require.NoError(f, err)
-		for _, stored := range segments {
-			header, entries, err := readSegment(f.Context(), f.store, stored)
-			require.NoError(f, err)
-			header.ExpiryHolds = nil
-			content, err := encodeSegment(header, entries)
-			require.NoError(f, err)
-			require.NoError(f, putChecksummed(f.Context(), f.store, stored.Name, content))
-		}
+		f.rewriteSegmentHeaders(func(header *segmentHeader) { header.ExpiryHolds = nil })
 		require.Equal(f, state.rows, f.restoreAndPurge(RestoreOptions{}))
 	})
 }

@@ -5,21 +5,29 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// inferExpiryHolds adds the cluster's own holds of expiry to a backup and to segments that record
-// none, as those of release 0.4.0 do. The holds of another cluster are unknown.
+// inferExpiryHolds sets j.mayLackHolds. It adds the cluster's own holds of expiry to a backup and to
+// segments that record none, as those of release 0.4.0 do. The holds of another cluster are unknown.
 func (j *restoreJob) inferExpiryHolds(ctx context.Context) error {
-	if j.manifest.ClusterId != j.clusterID || !j.manifest.Table.Schema.HasTTL() {
+	hasVersion3 := clusterversion.Version(j.manifest.ClusterVersion) >= clusterversion.V3
+	if j.manifest.ClusterId != j.clusterID {
+		j.mayLackHolds = j.replay != nil && (j.replay.lacksDefinition || !hasVersion3 && !hasFileOfRelease5(j.manifest))
 		return nil
 	}
 	now, err := consumer.GetClusterTime(ctx, j.cluster, "")
 	if err != nil {
 		return err
+	}
+	j.mayLackHolds = !hasVersion3 && !now.FollowsV3(j.manifest.Parts[0].SnapshotId)
+	if !j.manifest.Table.Schema.HasTTL() {
+		return nil
 	}
 	backupTime := j.manifest.UnixMicroseconds
 	// A backup that is dated ahead of its snapshot can precede the hold that contains its date.
@@ -35,10 +43,18 @@ func (j *restoreJob) inferExpiryHolds(ctx context.Context) error {
 			}
 		}
 	}
-	if j.replay != nil && j.replay.definition == nil && len(j.replay.expiryHolds) == 0 {
+	if j.replay != nil && j.replay.lacksDefinition && len(j.replay.expiryHolds) == 0 {
 		j.replay.expiryHolds = now.ExpiryHolds
 	}
 	return nil
+}
+
+// hasFileOfRelease5 reports whether a server of release 0.5.0 or later has written a file of manifest.
+// Coordinators are upgraded before servers, so they have recorded every hold since.
+func hasFileOfRelease5(manifest *pb.BackupManifest) bool {
+	return slices.ContainsFunc(manifest.Parts, func(part *pb.SnapshotPart) bool {
+		return slices.ContainsFunc(part.Manifest.Files, func(file *pb.FileReference) bool { return file.WriteTimestamp != 0 })
+	})
 }
 
 // mayPrecedeHold reports whether a part that is dated into hold could be from an earlier hold whose clocks

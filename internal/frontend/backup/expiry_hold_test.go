@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 func (f fixture) restartCoordinator(clockOffset time.Duration) {
@@ -18,26 +19,23 @@ func (f fixture) restartCoordinator(clockOffset time.Duration) {
 	time.Sleep(20 * time.Second)
 }
 
-// removeRecordedHolds rewrites the backups and segments without the fields that release 0.4.0 lacks.
-func (f fixture) removeRecordedHolds() {
+func (f fixture) rewriteManifests(rewrite func(*pb.BackupManifest)) {
 	for _, stored := range f.listObjects(completeDirectory) {
 		manifest, err := readManifest(f.Context(), f.store, stored)
 		require.NoError(f, err)
+		rewrite(manifest)
+		require.NoError(f, writeManifest(f.Context(), f.store, completeDirectory, manifest))
+	}
+}
+
+// removeRecordedHolds rewrites the backups and segments without the holds, which release 0.4.0 lacks.
+func (f fixture) removeRecordedHolds() {
+	f.rewriteManifests(func(manifest *pb.BackupManifest) {
 		for _, part := range manifest.Parts {
 			part.Manifest.HoldTime = 0
 		}
-		require.NoError(f, writeManifest(f.Context(), f.store, completeDirectory, manifest))
-	}
-	tree, err := listSegments(f.Context(), f.store)
-	require.NoError(f, err)
-	for _, stored := range tree {
-		header, entries, err := readSegment(f.Context(), f.store, stored)
-		require.NoError(f, err)
-		header.ExpiryHolds, header.Definition = nil, nil
-		content, err := encodeSegment(header, entries)
-		require.NoError(f, err)
-		require.NoError(f, writeBytes(f.Context(), f.store, stored.Name, content))
-	}
+	})
+	f.rewriteSegmentHeaders(func(header *segmentHeader) { header.ExpiryHolds, header.Definition = nil, nil })
 }
 
 func TestBackupOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
@@ -142,5 +140,35 @@ func TestBackupOfAnEarlierReleaseWithAnOldTTLClockAndNoDueCellIsRestored(t *test
 		require.NoError(f, err)
 		f.removeRecordedHolds()
 		require.Equal(f, f.scanRows("new"), f.restoreRows("restored", RestoreOptions{}))
+	})
+}
+
+func TestAnotherClusterRemovesTheTTLOfAReplayOnlyIfItsHoldsAreRecorded(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.setFamily(client.Family{Name: "short", TTL: time.Minute})
+		f.putCell(f.table, 1, "short", "expires after the backup, unless a hold keeps it")
+		f.coverPastInstants()
+		time.Sleep(time.Minute)
+		f.coverPastInstants()
+		expected, standby, withoutTTL := f.scanRows(sourceName), startCluster(f.T, f.store), RestoreOptions{ShouldRemoveTTL: true}
+		f.rewriteManifests(func(manifest *pb.BackupManifest) { manifest.ClusterVersion = 0 })
+		require.Equal(f, expected, standby.restoreAndPurge(withoutTTL), "a backup of 0.5.0")
+
+		f.rewriteManifests(func(manifest *pb.BackupManifest) {
+			for _, part := range manifest.Parts {
+				for _, file := range part.Manifest.Files {
+					file.WriteTimestamp = 0
+				}
+			}
+		})
+		standby.requireRestoreFailure("refused", withoutTTL, "recorded no hold")
+		require.Equal(f, expected, f.restoreAndPurge(withoutTTL), "its own cluster knows its version at the backup")
+
+		f.rewriteManifests(func(manifest *pb.BackupManifest) { manifest.ClusterVersion = 4 })
+		require.Equal(f, expected, standby.restoreAndPurge(withoutTTL))
+		f.removeRecordedHolds()
+		standby.requireRestoreFailure("refused", withoutTTL, "recorded no hold")
+		require.Equal(f, expected, standby.restoreAndPurge(RestoreOptions{}))
+		require.Len(f, standby.restoreAndPurge(RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})[1].Cells, 2)
 	})
 }

@@ -311,26 +311,3 @@ func (f *follower) writeSegment(ctx context.Context) error {
 	}
 	return err
 }
-
-// recordDefinition follows the reading of a segment's changes, because grants and attributes
-// are no changes. After a failure the header keeps the previous ones.
-func (f *follower) recordDefinition(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, segmentInterval)
-	defer cancel()
-	table, previous := f.cluster.Table(f.tableName), f.header.Definition
-	if f.hasLeader.Load() {
-		if info, err := table.Describe(ctx); err == nil && info.ID == f.header.Cursor.TableID {
-			f.header.Definition = &tableDefinition{Grants: info.Grants, Attributes: info.Attributes, Watermark: f.header.Cursor.GetWatermark()}
-		}
-	} else if info, err := table.DescribeLastKnown(ctx); err == nil && info.ID == f.header.Cursor.TableID && previous != nil {
-		// A server's catalog may be older than previous or than a backup, so it only lowers rights.
-		ascendingRights := []client.Right{client.RightRead, client.RightWrite, client.RightAdmin}
-		for name, right := range previous.Grants {
-			if lastKnown, isGranted := info.Grants[name]; !isGranted {
-				delete(previous.Grants, name)
-			} else if slices.Index(ascendingRights, lastKnown) < slices.Index(ascendingRights, right) {
-				previous.Grants[name] = lastKnown
-			}
-		}
-	}
-}

@@ -62,14 +62,18 @@ type Info struct {
 
 func describeBackup(manifest *pb.BackupManifest) Info {
 	files := listFiles(manifest)
-	info := Info{
+	return Info{
 		ID: formatID(manifest), Table: manifest.Table.GetName(), Time: time.UnixMicro(manifest.UnixMicroseconds).UTC(), State: "complete",
-		RegionCount: len(manifest.Parts), FileCount: len(files), SizeBytes: sumObjectSizes(files), Grants: map[string]client.Right{},
+		RegionCount: len(manifest.Parts), FileCount: len(files), SizeBytes: sumObjectSizes(files), Grants: decodeGrants(manifest.Table),
 	}
-	for name, right := range manifest.Table.GetGrants() {
-		info.Grants[name] = client.Right(strings.ToLower(strings.TrimPrefix(right.String(), "RIGHT_")))
+}
+
+func decodeGrants(table *pb.Table) map[string]client.Right {
+	grants := map[string]client.Right{}
+	for name, right := range table.GetGrants() {
+		grants[name] = client.Right(strings.ToLower(strings.TrimPrefix(right.String(), "RIGHT_")))
 	}
-	return info
+	return grants
 }
 
 func listFiles(manifest *pb.BackupManifest) []backupfile.File {

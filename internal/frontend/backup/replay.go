@@ -30,9 +30,12 @@ type replay struct {
 	expiryHolds []client.TimeRange
 	// requestedKeys are the restored keys if instant is a requested one, and else nil.
 	requestedKeys *client.Range
-	// definition, unless nil, is that of the last segment of path, and was read after the backup.
-	definition *tableDefinition
-	path       []*segment
+	// definition is that of a requested instant, and else the newest one.
+	definition                             *tableDefinition
+	hasUnknownGrants, hasUnknownAttributes bool
+	// lacksDefinition is set if the last segment has none, as those of release 0.4.0 do.
+	lacksDefinition bool
+	path            []*segment
 }
 
 // planReplay returns the backup from which a restore starts, which is selected or an earlier
@@ -127,13 +130,14 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	default:
 		return nil
 	}
-	if last := r.path[len(r.path)-1]; last != covered.last {
-		header, _, err = readSegment(ctx, r.store, last)
+	r.definition, r.lacksDefinition = header.Definition, header.Definition == nil
+	if r.lacksDefinition || header.Definition.Watermark < covered.cursor.GetWatermark() {
+		r.definition = newDefinition(covered.manifest.Table, 0)
 	}
-	if header.Definition != nil && header.Definition.Watermark >= covered.cursor.GetWatermark() {
-		r.definition = header.Definition
+	if requested.IsZero() {
+		return nil
 	}
-	return err
+	return r.selectExactDefinition(ctx, covered)
 }
 
 // verifySegments reports every segment of the path that is damaged or unreadable.

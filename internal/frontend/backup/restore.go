@@ -87,9 +87,7 @@ func Restore(ctx context.Context, cluster *client.Client, tableName string, stor
 		for _, stored := range planned.path {
 			restored.SizeBytes += stored.SizeBytes
 		}
-		if definition := planned.definition; definition != nil {
-			restored.Grants, manifest.Table.Attributes = definition.Grants, definition.Attributes
-		}
+		restored.Grants, manifest.Table.Attributes = planned.definition.Grants, planned.definition.Attributes
 	}
 	options.Progress.TotalBytes.Store(restored.SizeBytes)
 	copies, err := readInventory(ctx, store, "")
@@ -181,6 +179,8 @@ type restoreJob struct {
 	changeCount                int
 	isExpiredCountPartial      bool
 	mayHaveExpiredCells        bool
+	// mayLackHolds is that of pointintime.ReplayTimes.
+	mayLackHolds bool
 	// ambiguousHold, unless nil, is a hold of expiry that contains the backup's date, but may have begun after the backup.
 	ambiguousHold *client.TimeRange
 }
@@ -195,6 +195,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 	if exists && options.ID == "" && definition.Name != tableName {
 		return fmt.Errorf("%v has no backup of table %q; to replace its rows by those of table %q, pass --backup %s for its latest state, or pass --backup %s for that backup",
 			j.store, tableName, definition.Name, formatSource(j.manifest.ClusterId, definition.Name), formatID(j.manifest))
+	}
+	if err := j.replay.checkDefinition(formatID(j.manifest), !exists, options.ShouldGrant); err != nil {
+		return err
 	}
 	importedName := tableName
 	if definition.HoldsExpiry = j.replay != nil; definition.HoldsExpiry {
@@ -233,16 +236,16 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		}
 		times := pointintime.ReplayTimes{
 			BaseTime: j.getBaseTime(), Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds,
-			IsLocal: j.manifest.ClusterId == j.clusterID,
+			MayLackHolds: j.mayLackHolds, IsLocal: j.manifest.ClusterId == j.clusterID,
+		}
+		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && options.At.IsZero() { // No other restore has every stored write.
+			times.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }
 		}
 		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, times, j.replay.readChanges(ctx, j.options.Progress))
 		if err != nil {
 			return fmt.Errorf("%w; no table was changed", err)
 		}
 		j.changeCount, restoreOptions.ShouldRemoveTTL = staging.ChangeCount, options.ShouldRemoveTTL
-		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && options.At.IsZero() { // No other restore has every stored write.
-			staging.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }
-		}
 		err = j.restoreSnapshot(ctx, table, exists, options, func() error { return j.restoreStaging(ctx, table, staging, restoreOptions) })
 		return errors.Join(err, staging.Discard(ctx))
 	})

@@ -55,14 +55,6 @@ type segmentHeader struct {
 	Definition *tableDefinition `json:"definition,omitempty"`
 }
 
-// tableDefinition has what a table had when a segment was written.
-type tableDefinition struct {
-	Grants     map[string]client.Right `json:"grants"`
-	Attributes map[string][]byte       `json:"attributes"`
-	// Watermark is that of the cursor when the definition was read. Later segments repeat it while no read succeeds.
-	Watermark int64 `json:"watermark"`
-}
-
 // hashSource shortens the CLUSTER-TABLE of a backup's id.
 func hashSource(id string) uint64 {
 	digest := sha256.Sum256([]byte(idPattern.FindStringSubmatch(id)[1]))

@@ -39,10 +39,10 @@ func (s *Staging) isExpiryUnknown(isTTLRaised bool) bool {
 
 // acceptUnknownExpiry reports whether the caller accepts cells that may have expired, and notifies it.
 func (s *Staging) acceptUnknownExpiry() bool {
-	if s.OnUnknownExpiry != nil {
-		s.OnUnknownExpiry()
+	if s.times.OnUnknownExpiry != nil {
+		s.times.OnUnknownExpiry()
 	}
-	return s.OnUnknownExpiry != nil
+	return s.times.OnUnknownExpiry != nil
 }
 
 // checkUnknownExpiry refuses a restore whose rows depend on a TTL clock that the base lacks.

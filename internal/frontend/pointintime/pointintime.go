@@ -44,9 +44,7 @@ type Staging struct {
 	TimestampMark int64
 	// ChangeCount changes were applied to the snapshot before the instant.
 	ChangeCount int
-	// OnUnknownExpiry is that of ReplayTimes.
-	OnUnknownExpiry func()
-	times           ReplayTimes
+	times       ReplayTimes
 	// No region advances its TTL clock beyond cluster time. isInstantAhead is set if that has stopped it before
 	// the instant, and unreachedRaiseTime, unless zero, is the last raise of a TTL before which it has.
 	isInstantAhead     bool

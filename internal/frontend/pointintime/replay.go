@@ -33,14 +33,12 @@ type ReplayTimes struct {
 	OnUnknownExpiry func()
 	// IsLocal is set if the source is the restoring cluster.
 	IsLocal bool
-	// IsLatest is set if Instant is a watermark, which stays ahead of the source's time after a backward step.
-	IsLatest bool
 }
 
 // Replay stages a snapshot with the changes of keys that follow it. batches may be iterated a
 // second time during the first.
 func Replay(ctx context.Context, cluster *client.Client, baseName string, keys client.Range, times ReplayTimes, batches iter.Seq2[[]client.Change, error]) (*Staging, error) {
-	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, OnUnknownExpiry: times.OnUnknownExpiry, times: times, cluster: cluster}
+	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, times: times, cluster: cluster}
 	staging.stopRenewals = clock.StartRepeating(ctx, renewalInterval, func(ctx context.Context) {
 		// If the table expires, its next use fails.
 		_, _ = extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: staging.Name, Operation: &pb.AdminRequest_RenewTable{RenewTable: &pb.Empty{}}})
@@ -142,10 +140,9 @@ func (s *Staging) hasTTL() bool {
 }
 
 // checkLateClock refuses a restore that would retain cells which had expired by a time of the source that cluster time has not reached.
-func (s *Staging) checkLateClock(ctx context.Context, isTTLRaised bool) error {
+func (s *Staging) checkLateClock(ctx context.Context) error {
 	sourceTime := s.unreachedRaiseTime
-	// The source's own time is behind its watermark only after a backward step. It then expires cells by that time too.
-	if sourceTime == 0 && s.isInstantAhead && (isTTLRaised || !s.times.IsLatest || !s.times.IsLocal) {
+	if sourceTime == 0 && s.isInstantAhead {
 		if key, err := s.findOverdueRow(ctx, s.times.Instant); key == nil {
 			return err
 		}
@@ -173,7 +170,7 @@ func (s *Staging) CheckTarget(ctx context.Context, target *client.Table, options
 		}
 	}
 	_, isRaised := consumer.FindRaisedTTL(s.families, families)
-	if err := s.checkLateClock(ctx, isRaised); err != nil {
+	if err := s.checkLateClock(ctx); err != nil {
 		return err
 	}
 	return s.checkUnknownExpiry(ctx, isRaised)

@@ -190,6 +190,12 @@ func requireChangeSample(f *fixture, sampleDirectory string) {
 	for round, instant := range map[int]time.Time{cursorRound: history.Instants[cursorRound], lastBackupRound: {}} {
 		name, store := fmt.Sprint("continuous_", round), objectstore.Directory(filepath.Join(sampleDirectory, continuousBackupName))
 		restored, err := backup.Restore(ctx, f.client, name, store, backup.RestoreOptions{At: instant})
+		if !instant.IsZero() && filepath.Base(sampleDirectory) == "v0.4.0" { // Its segments have no attributes.
+			require.ErrorContains(t, err, "attributes at")
+			_, err = backup.Restore(ctx, f.client, name, store, backup.RestoreOptions{ID: restored.ID})
+			require.NoError(t, err)
+			restored, err = backup.Restore(ctx, f.client, name, store, backup.RestoreOptions{ID: restored.ID, At: instant, MayReplaceRows: true})
+		}
 		require.NoError(t, err)
 		require.Positive(t, restored.ChangeCount)
 		requireRowsOfRound(f, name, round)

@@ -69,6 +69,11 @@ var backupMutants = []mutant{
 		"frontend/backup", "BackupReplacesADamagedFile",
 	},
 	{
+		"a restore takes no attributes from before a change that no follower read",
+		"frontend/backup/definition.go", "Sequence != sequence+1", "Sequence <= sequence",
+		"frontend/backup", "NoFollowerRead",
+	},
+	{
 		"an upload has a checksum",
 		"protocol/objectstore/bucket.go", ", ContentMD5: encodeMD5(contentMD5)", "",
 		"protocol/objectstore", "DamagedUpload",
