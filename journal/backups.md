@@ -18,7 +18,7 @@ A backup was a full scan through one client, and no point in time. A restore wro
 | Prune beside a backup | Claims and markers that expire by the storage's clock. A backup completes only with a fresh claim that finds every file. | An exclusive lock starves the prune. A prune that is paused for over 150 s between its check and a deletion can still delete a reused file; the next restore or prune reports that. |
 | A split parent's file | Adjacent parts that share files are one transfer. | A transfer per part copies it once per child. |
 | `--no-ttl` | The files are rewritten at the backup's TTL clock. | Changing only the schema shows cells that had expired before the backup. |
-| S3 library | minio-go with static credentials | |
+| S3 library | The AWS SDK | minio-go, until [B220](bug-B220-s3-endpoint-and-profile.md) |
 
 A restore decodes every row, although the digest shows that the bytes are intact. That is 58% of its CPU time (390 ns a row on a busy machine). It stays, because whoever can write to the location can also write a digest, and it counts the expired cells.
 

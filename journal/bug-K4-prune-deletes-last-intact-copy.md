@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** It verified only the kept files that a deleted backup lacks. That suffices for whole backups: a deleted one that shares the damaged file is damaged too, and otherwise the file is verified. It missed the deletion of another copy of a shared file.
 - **Fix:** A prune also verifies each kept file of which it deletes a copy.
 - **Test:** `TestPruneKeepsTheOnlyIntactCopyOfASharedFile`.
-- **Limit:** as documented, a backup does not read the files that it reuses, so it shares one that is damaged with its size unchanged. `restore --dry-run` names it.
+- **Later:** A backup verifies the files that it reuses ([L220](bug-L220-backup-shares-damaged-file.md)).

@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** Grants and attributes are no changes, so only a backup stored them.
 - **Fix:** Each segment stores them, and a restore takes those of the last segment that it replays. A change of attributes also causes a new restore base.
 - **Test:** `TestReplayHasTheGrantsAndAttributesOfItsInstant`.
-- **Limit:** they are as of the writing of that segment, which is within 3 s after the instant if the command was running.
+- **Later:** They were as of the writing of that segment, until [W220](bug-W220-restore-has-later-attributes.md).
