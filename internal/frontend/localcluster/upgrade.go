@@ -10,10 +10,11 @@ import (
 // Options.EarlierExecutable.
 func (c *Cluster) SetUpgraded(name string, isUpgraded bool) { c.upgradedNodes.Store(name, isUpgraded) }
 
-// IsUpgraded reports whether the next start of a node uses Options.Executable.
+// IsUpgraded reports whether the next start of a node uses Options.Executable. That of
+// the gateway always does, because an upgrade begins with the gateways.
 func (c *Cluster) IsUpgraded(name string) bool {
 	isUpgraded, _ := c.upgradedNodes.Load(name)
-	return c.earlierExecutable == "" || isUpgraded == true
+	return c.earlierExecutable == "" || name == GatewayName || isUpgraded == true
 }
 
 // ListRestartOrder returns the nodes in the order of a rolling restart.
