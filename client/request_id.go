@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,9 +17,8 @@ import (
 type RequestID [16]byte
 
 // NewRequestID derives an id from a caller's idempotency token and the time of
-// the token's first use. Equal arguments give equal ids. If that time is unknown,
-// pass time.Unix(0, 0): the id then applies again once the region has forgotten it,
-// so the client retries a write that may have applied for only 10 s.
+// the token's first use. Equal arguments give equal ids. A write whose id has no
+// time after the start of 1970, such as time.Unix(0, 0), fails with [ErrInvalid].
 func NewRequestID(issueTime time.Time, token []byte) RequestID {
 	id, digest := row.NewRequestID(issueTime), sha256.Sum256(token)
 	copy(id[8:], digest[:])
@@ -35,7 +33,7 @@ type requestIDSource struct {
 }
 
 func (s *requestIDSource) issueID() row.RequestID {
-	return row.NewRequestID(time.UnixMicro(cmp.Or(s.clock.GetMicroseconds()+s.offsetMicroseconds.Load(), 1)))
+	return row.NewRequestID(time.UnixMicro(max(s.clock.GetMicroseconds()+s.offsetMicroseconds.Load(), 1)))
 }
 
 func (s *requestIDSource) setTime(microseconds int64) {

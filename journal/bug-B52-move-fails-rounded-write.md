@@ -15,3 +15,5 @@ Status: open. The reported case is fixed. `TestMergeFailsNoRoundedWrite` shows t
 **Cost.** 11 bytes a second in the log. Earlier releases store and ignore the mark.
 
 **Limits.** The refusal of L35 still applies for a retry window [after a merge](bug-L64-hold-mark-of-merged-region.md), because a mark may be of only one of the two regions. It also applies to a new owner if the region had no Bigtable write within the retry window, and [before cluster version 3](bug-L78-hold-mark-after-old-owner.md).
+
+**Attempt.** The hold mark, now called a wait mark, was deleted together with the gateway's claims. The first test then failed for a move, a split and a failover. A server of 0.5.0 would also have trusted its own mark after an owner that does not wait, as in L78. So the mark stays as long as the gateway writes to `MICROS` tables.

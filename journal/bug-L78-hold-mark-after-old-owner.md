@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Before cluster version 3, a new owner continues the holds but treats every earlier timestamp as unheld.
 
-**Tests.** `TestUnheldTimestampOfAnEarlierReleaseHidesNoRoundedWrite`.
+**Tests.** None remains: no such server can join a cluster any more, so the fix and its test were deleted.
 
 **Cost.** Until `upgrade finalize`, a move can cause the `InvalidArgument` of B52.

@@ -78,7 +78,7 @@ func (s *Server) serveClients() {
 	handleRead(rpc.MethodReadChanges, (*reader).appendChangePages)
 	handleRead(rpc.MethodExplainGet, (*reader).appendExplainedGet)
 	port.Handle(rpc.MethodCompactScan, s.limitRate(s.handleCompactScan))
-	port.Handle(rpc.MethodMutate, s.newMutateHandler())
+	port.Handle(rpc.MethodMutate, s.limitRate(s.handleMutate))
 	port.Handle(rpc.MethodMutateBatch, s.limitRate(s.newBatchHandler()))
 	port.Handle(rpc.MethodDeleteRange, s.limitRate(s.handleDeleteRange))
 	port.Handle(rpc.MethodEcho, clientrpc.HandleEcho)

@@ -163,9 +163,6 @@ func translateError(err error) error {
 	if stale, ok := errors.AsType[*dedup.StaleRequestError](err); ok {
 		return clientrpc.NewRequestIDError(stale.RegionTime)
 	}
-	if refusal, ok := errors.AsType[*region.ResendVersionError](err); ok {
-		return clientrpc.NewResendVersionError(refusal.Version)
-	}
 	if errors.Is(err, region.ErrLogFull) {
 		return clientrpc.NewLogFullError(err)
 	}

@@ -23,25 +23,6 @@ var (
 	pendingWritePool  sync.Pool
 )
 
-// newMutateHandler exempts the later steps of a row.Claim from the client's limit. A step
-// that waits for row.ClaimTimeout gives an equal call an unknown outcome.
-func (s *Server) newMutateHandler() rpc.Handler {
-	handleLimited := s.limitRate(s.handleMutate)
-	return func(call *rpc.Call) {
-		if s.getConnection(call).account.GetExceededLimit() == 0 || isLaterClaimStep(call.Payload) {
-			s.handleMutate(call)
-		} else {
-			handleLimited(call)
-		}
-	}
-}
-
-func isLaterClaimStep(payload []byte) bool {
-	var request clientrpc.MutateRequest
-	allowance := admission.NewAllowance(0)
-	return request.DecodeCharged(payload, &allowance) == nil && request.Mutation.Condition.IsLaterClaimStep()
-}
-
 // handleMutate hands a mutation to its region on the connection's goroutine. One that
 // must wait for the region, the lease or memory starts again from the queue.
 func (s *Server) handleMutate(call *rpc.Call) {
@@ -73,40 +54,13 @@ func (s *Server) submitMutation(from caller, payload []byte, detachCall func() r
 	if err != nil {
 		return err
 	}
-	if !request.Mutation.Condition.IsLaterClaimStep() {
-		from.account.Charge(1)
-	}
-	owned, err := s.admitUnchargedWrite(&from, &request.Target, 0)
+	owned, err := s.admitWrite(&from, &request.Target, 0)
 	if err != nil {
-		err = s.checkDeniedClaim(&from, request, err)
 		from.observeLatency(s.metrics.writeLatency, time.Now(), err)
 		return err
 	}
 	owned.Mutate(request.ID, request.Target.Key, &request.Mutation, newPendingWrite(owned, &from, detachCall()).onDone)
 	return nil
-}
-
-// checkDeniedClaim returns the error for a request that admission has refused with refusal. A caller that has lost
-// the write right learns whether its row.ClaimOpen may be a resend. That reveals a write, so it needs the read right.
-func (s *Server) checkDeniedClaim(from *caller, request *clientrpc.MutateRequest, refusal error) error {
-	condition := &request.Mutation.Condition
-	if rpc.GetCode(refusal) != rpc.CodePermissionDenied || condition.Kind != row.ConditionClaim {
-		return refusal
-	}
-	claim, err := condition.GetClaim()
-	if err != nil || claim.Step != row.ClaimOpen {
-		return refusal
-	}
-	owned, err := s.admitRequest(from, &request.Target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool { return owned.isServing(from) })
-	if rpc.GetCode(err) == rpc.CodePermissionDenied {
-		return refusal
-	} else if err != nil {
-		return err
-	}
-	if isOpen, err := owned.HasOpenClaim(claim); !isOpen {
-		return cmp.Or(translateError(err), refusal)
-	}
-	return clientrpc.NewOpenClaimError(refusal, claim.CallHash)
 }
 
 // decodeMutation reserves memory if the mutation has many operations. The caller releases it.
@@ -127,10 +81,6 @@ func (s *Server) decodeMutation(from *caller, payload []byte, request *clientrpc
 
 func (s *Server) admitWrite(from *caller, target *clientrpc.Target, writerToken uint64) (*ownedRegion, error) {
 	from.account.Charge(1)
-	return s.admitUnchargedWrite(from, target, writerToken)
-}
-
-func (s *Server) admitUnchargedWrite(from *caller, target *clientrpc.Target, writerToken uint64) (*ownedRegion, error) {
 	if target.TableID == clientrpc.SystemTableID {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "table %s is read-only", clientrpc.SystemTableName)
 	}

@@ -57,31 +57,6 @@ func ParseRequestIDError(err error) (acceptedMicroseconds int64, found bool) {
 	return int64(detail), found
 }
 
-// NewResendVersionError refuses a mutation with row.SkipsAfterResend. version is the region's.
-func NewResendVersionError(version uint64) error {
-	err := rpc.Errorf(rpc.CodeUnavailable, "the region may have had a resend of this write")
-	err.Detail = binary.BigEndian.AppendUint64(nil, version)
-	return err
-}
-
-// ParseResendVersionError returns the argument of NewResendVersionError, if err is one.
-func ParseResendVersionError(err error) (version uint64, found bool) {
-	return parseIntegerDetail(err, rpc.CodeUnavailable)
-}
-
-// NewOpenClaimError is denial for a row.ClaimOpen whose region has an open claim with the same callHash.
-func NewOpenClaimError(denial error, callHash uint64) error {
-	err := rpc.Errorf(rpc.CodePermissionDenied, "%w", denial)
-	err.Detail = binary.BigEndian.AppendUint64(nil, callHash)
-	return err
-}
-
-// IsOpenClaimError reports whether err is a result of NewOpenClaimError.
-func IsOpenClaimError(err error) bool {
-	_, found := parseIntegerDetail(err, rpc.CodePermissionDenied)
-	return found
-}
-
 func parseIntegerDetail(err error, code rpc.Code) (detail uint64, found bool) {
 	refusal, found := errors.AsType[*rpc.Error](err)
 	if !found || refusal.Code != code || len(refusal.Detail) != 8 {

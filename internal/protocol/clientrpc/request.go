@@ -154,7 +154,7 @@ func (r *MutateRequest) DecodeCharged(payload []byte, memory *admission.Reservat
 
 // Validate checks the request against the limits.
 func (r *MutateRequest) Validate() error {
-	return markInvalid(cmp.Or(row.ValidateKey(r.Target.Key), r.ID.Validate(), r.Mutation.Validate()))
+	return cmp.Or(checkGatewayRelease(&r.Mutation), markInvalid(cmp.Or(row.ValidateKey(r.Target.Key), r.ID.Validate(), r.Mutation.Validate())))
 }
 
 // DeleteRangeRequest deletes the part of Range in the region that contains its

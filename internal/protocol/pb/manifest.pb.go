@@ -63,7 +63,7 @@ type Manifest struct {
 	UnusedRequestTimes []*IssueTimeRange `protobuf:"bytes,19,rep,name=unused_request_times,json=unusedRequestTimes,proto3" json:"unused_request_times,omitempty"`
 	// Unless it is set, the files need no id of those times.
 	HasRequestsBelowFloor bool `protobuf:"varint,21,opt,name=has_requests_below_floor,json=hasRequestsBelowFloor,proto3" json:"has_requests_below_floor,omitempty"`
-	// The last marks of the gateways' claims that are open and below request_floor, or that of a merge. Releases up to 0.4.0 ignore them.
+	// Only release 0.5.0 sets and reads it. The next commit clears it.
 	OpenClaims []byte `protobuf:"bytes,35,opt,name=open_claims,json=openClaims,proto3" json:"open_claims,omitempty"`
 	// In a snapshot part that was cut during a hold of expiry, the recorded start of that hold. The
 	// regions of a table with holds_expiry pass it on. Releases up to 0.4.0 ignore it.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
@@ -90,16 +89,13 @@ const (
 	ConditionValueEquals
 	// ConditionDigestEquals holds if Row.GetDigest of the cells of GetSelection is Value.
 	ConditionDigestEquals
-	// ConditionNewFingerprint holds if no other request id that the region remembers
-	// has the fingerprint of the mutation's. Without operations it only records a resend, and earlier releases refuse it.
-	ConditionNewFingerprint
+	_ // reserved
 	// ConditionSelectionExists holds if GetSelection selects a cell, and
 	// ConditionSelectionAbsent if it selects none.
 	ConditionSelectionExists
 	ConditionSelectionAbsent
-	// ConditionClaim is a step of the Claim in Value, in a mutation without operations. Earlier releases refuse it.
-	ConditionClaim
-	// ConditionAllDigestsEqual holds if each ConditionDigestEquals in Value does. Earlier releases refuse it.
+	_ // reserved
+	// ConditionAllDigestsEqual holds if each ConditionDigestEquals in Value does.
 	ConditionAllDigestsEqual
 )
 
@@ -135,42 +131,26 @@ type Mutation struct {
 	Operations     []Operation
 	ElseOperations []Operation
 	Flags          MutationFlags
-	// CallNonce is zero, or a random number up to MaxCallNonce. It distinguishes calls whose
-	// request ids collide, because a call fingerprint leaves an id only eight random bits.
-	CallNonce uint64
-	// ResendVersion is the operand of SkipsAfterResend, and with that flag is encoded instead of CallNonce.
-	ResendVersion uint64
 }
 
-// MaxCallerSilence bounds the time from the last evidence that a gateway's caller is waiting to the issue of a request id.
-const MaxCallerSilence = 5 * time.Second
-
-// MaxCallNonce is the largest Mutation.CallNonce, which is encoded above the flags.
-const MaxCallNonce = 1<<(64-callNonceShift) - 1
-
-// MutationFlags are encoded above the eight bits of the condition's kind, where earlier releases ignore them.
+// MutationFlags are encoded above the eight bits of the condition's kind.
 type MutationFlags uint8
 
 const (
-	// SkipsResend applies a mutation without a condition only if no other request id that the
-	// region remembers has the call fingerprint of its own. Otherwise Result.Matched is set.
-	SkipsResend MutationFlags = 1 << iota
+	_ MutationFlags = 1 << iota // reserved
 	// HasRoundingCaller says that an explicit timestamp may be its caller's clock, rounded down to a millisecond.
 	HasRoundingCaller
 	// ReplacesFinerVersions says that the caller reads timestamps in milliseconds. A SetCell at
 	// a whole millisecond then replaces the newest version within that millisecond.
 	ReplacesFinerVersions
-	// SkipsAfterResend applies a mutation without a condition only if Mutation.ResendVersion is current. That
-	// version changes with each write of the row with its fingerprint and ConditionNewFingerprint, and is zero if
-	// the region remembers none. Otherwise it is refused, with the version, and is not logged.
-	SkipsAfterResend
+	_ // reserved
 
-	mutationFlagsShift, callNonceShift = 8, 16
+	mutationFlagsShift = 8
 )
 
 // Result is the outcome of a mutation.
 type Result struct {
-	// Matched is set if the mutation had a condition and it held, or if SkipsResend skipped it.
+	// Matched is set if the mutation had a condition and it held.
 	Matched bool
 	// Cells has the cell that each Increment and Append wrote, in order.
 	Cells []Cell
@@ -178,7 +158,7 @@ type Result struct {
 
 // Append appends the mutation's encoding.
 func (m *Mutation) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, (m.CallNonce|m.ResendVersion)<<callNonceShift|uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
+	buffer = binary.AppendUvarint(buffer, uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
 	if m.Condition.Kind != ConditionNone {
 		buffer = AppendBytes(buffer, m.Condition.Family)
 		buffer = AppendBytes(buffer, m.Condition.Qualifier)
@@ -225,10 +205,7 @@ const OperationBytes = 256
 func (m *Mutation) DecodeCharged(input []byte, memory *admission.Reservation) ([]byte, error) {
 	decoder := NewDecoder(input)
 	header := decoder.ReadUvarint()
-	m.Condition, m.Flags, m.CallNonce = Condition{Kind: ConditionKind(header)}, MutationFlags(header>>mutationFlagsShift), header>>callNonceShift
-	if m.ResendVersion = 0; m.Flags&SkipsAfterResend != 0 {
-		m.CallNonce, m.ResendVersion = 0, m.CallNonce
-	}
+	m.Condition, m.Flags = Condition{Kind: ConditionKind(header)}, MutationFlags(header>>mutationFlagsShift)
 	if m.Condition.Kind != ConditionNone {
 		m.Condition.Family, m.Condition.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
 		m.Condition.Value = decoder.ReadBytes()

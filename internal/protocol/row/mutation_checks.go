@@ -27,19 +27,11 @@ func (m *Mutation) Validate() error {
 
 func (m *Mutation) validateCondition() error {
 	switch condition := &m.Condition; condition.Kind {
-	case ConditionNone, ConditionNewFingerprint:
+	case ConditionNone:
 		if len(m.ElseOperations) > 0 {
 			return fmt.Errorf("mutation has else-operations but no condition on the row: %w", ErrInvalid)
 		}
-		if condition.Kind == ConditionNewFingerprint && len(m.Operations) == 0 {
-			return nil
-		}
 		return validateSize("operation count", len(m.Operations), 1, MaxOperationCount)
-	case ConditionClaim:
-		if _, err := condition.GetClaim(); err != nil {
-			return err
-		}
-		return validateSize("operation count of a claim", len(m.Operations)+len(m.ElseOperations), 0, 0)
 	case ConditionColumnExists, ConditionValueEquals:
 		return validateColumn(condition.Family, condition.Qualifier, condition.Value)
 	case ConditionDigestEquals, ConditionSelectionExists, ConditionSelectionAbsent, ConditionAllDigestsEqual:

@@ -35,37 +35,13 @@ func (id RequestID) Validate() error {
 	return nil
 }
 
-// GetFingerprint returns the four bytes after the issue time. They are random, unless
-// the client set them to a hash of the write, for ConditionNewFingerprint.
-func (id RequestID) GetFingerprint() uint32 { return binary.BigEndian.Uint32(id[8:]) }
-
-// WithFingerprint returns id with fingerprint, or unchanged if that is zero.
-func (id RequestID) WithFingerprint(fingerprint uint32) RequestID {
-	if fingerprint != 0 {
-		binary.BigEndian.PutUint32(id[8:], fingerprint)
-	}
-	return id
-}
-
-// CallFingerprintMask selects the last seven bytes of a RequestID. For SkipsResend, they are
-// a hash of the caller's whole call plus the index of the write in it.
-const CallFingerprintMask = 1<<56 - 1
-
-// WithSuffix returns id with suffix as its last eight bytes, or unchanged if that is zero.
-func (id RequestID) WithSuffix(suffix uint64) RequestID {
-	if suffix != 0 {
-		binary.BigEndian.PutUint64(id[8:], suffix)
-	}
-	return id
-}
-
 // IsZero reports whether id is the zero RequestID.
 func (id RequestID) IsZero() bool { return id == RequestID{} }
 
 // IsSuccessorOf reports whether id follows previous closely, as the ids do that a client generates
-// for a batch by incrementing a random one. A counter of a caller has no random fingerprint.
+// for a batch by incrementing a random one. A counter of a caller has zeros in bytes 8 to 11.
 func (id RequestID) IsSuccessorOf(previous RequestID) bool {
 	const maxDistance = 1 << 12
 	distance := binary.BigEndian.Uint64(id[8:]) - binary.BigEndian.Uint64(previous[8:])
-	return id.GetIssueTime() == previous.GetIssueTime() && id.GetFingerprint() != 0 && distance > 0 && distance <= maxDistance
+	return id.GetIssueTime() == previous.GetIssueTime() && binary.BigEndian.Uint32(id[8:]) != 0 && distance > 0 && distance <= maxDistance
 }

@@ -67,13 +67,13 @@ func (h *Horizon) checkIssueTime(issueTime, now int64) error {
 	case issueTime < max(h.Floor, 1) || forgotten.GetEnd() > maxIssueTime:
 	case forgotten != nil && !h.hasLapsed(issueTime, now):
 	default:
-		return h.CheckLead(issueTime, now, maxRetainedLead)
+		return h.checkLead(issueTime, now, maxRetainedLead)
 	}
 	return &StaleRequestError{RegionTime: h.getAcceptedTime(now)}
 }
 
-// CheckLead returns a StaleRequestError if issueTime is over maxLead ahead of now, unless that is zero.
-func (h *Horizon) CheckLead(issueTime, now int64, maxLead time.Duration) error {
+// checkLead returns a StaleRequestError if issueTime is over maxLead ahead of now, unless that is zero.
+func (h *Horizon) checkLead(issueTime, now int64, maxLead time.Duration) error {
 	if acceptedTime := h.getAcceptedTime(now); now != 0 && issueTime-acceptedTime > maxLead.Microseconds() {
 		return &StaleRequestError{RegionTime: acceptedTime}
 	}
@@ -104,7 +104,7 @@ func (h *Horizon) forgetRange(start, end, now int64, window time.Duration) bool 
 	return true
 }
 
-// RaiseFloor refuses every id up to the end of the bucket of issueTime, within which BindToRow moves an id.
+// RaiseFloor refuses every id up to the end of the bucket of issueTime, within which bindToRow moves an id.
 func (h *Horizon) RaiseFloor(issueTime int64) {
 	h.Floor = max(h.Floor, (issueTime>>bucketTimeBits+1)<<bucketTimeBits)
 	h.Unused = nil

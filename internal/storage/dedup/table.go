@@ -22,8 +22,8 @@ const (
 	bucketTimeBits = 22
 	// memberBits is the number of low id bits that one bitmap covers.
 	memberBits = 6
-	// These estimate the memory of one entry of a bucket's maps.
-	requestMapEntryBytes, fingerprintEntryBytes = 48, 16
+	// requestMapEntryBytes estimates the memory of one entry of a bucket's maps.
+	requestMapEntryBytes = 48
 )
 
 // idGroup is a request id without its low bits. The ids of one batch are
@@ -33,26 +33,16 @@ type idGroup struct {
 	prefix    uint64
 }
 
-func (g idGroup) getFingerprint() uint32 { return uint32(g.prefix >> (32 - memberBits)) }
-
 // Entry is a set of applied ids of one group. An entry that has a
 // result has one member.
 type Entry struct {
 	group   idGroup
 	members uint64
-	result  []byte
-}
-
-// GetResult returns the result of the entry's ids.
-func (e Entry) GetResult() []byte { return e.result }
-
-// MapResult returns the entry with the result that convert returns for its own.
-func (e Entry) MapResult(convert func([]byte) []byte) Entry {
-	return Entry{e.group, e.members, convert(e.result)}
+	result  Result
 }
 
 // NewEntry returns the entry of one applied id.
-func NewEntry(id row.RequestID, result []byte) Entry {
+func NewEntry(id row.RequestID, result Result) Entry {
 	random := binary.BigEndian.Uint64(id[8:])
 	return Entry{idGroup{id.GetIssueTime(), random >> memberBits}, 1 << (random % (1 << memberBits)), result}
 }
@@ -63,12 +53,6 @@ type Table struct {
 	Horizon
 	// buckets are ordered by issue time.
 	buckets []*timeBucket
-	// openClaims is by row.Claim.CallHash. It is nil until EvaluateClaim needs it.
-	openClaims map[uint64][]openClaim
-	// inheritedClaims are the open claims of the manifest and of forgotten buckets, newest first, while openClaims is nil.
-	inheritedClaims []openClaim
-	// manifestClaims is the last argument of AddExpiredClaims.
-	manifestClaims []byte
 }
 
 type timeBucket struct {
@@ -77,16 +61,8 @@ type timeBucket struct {
 	members     map[idGroup]uint64
 	resultSpans map[resultKey][2]int
 	results     []byte
-	// fingerprints indexes members. It is nil until HasFingerprint needs it.
-	fingerprints map[uint32]bool
-	// callFingerprints is members by getCallPrefix. It is nil until HasCallFingerprint needs it.
-	callFingerprints map[uint64]uint64
-	// resendTimes has the latest issue time for the hash of each resend mark in results.
-	resendTimes map[uint64]int64
-	// claimGateways maps the CallHash of each claim mark in results to its GatewayID, or to zero if it has several.
-	claimGateways map[uint64]uint64
-	// lastUnheldTimestamp is the highest of the hold marks in results, or zero.
-	lastUnheldTimestamp int64
+	// waitMark is the highest of the wait marks in results, or zero.
+	waitMark int64
 }
 
 type resultKey struct {
@@ -95,18 +71,18 @@ type resultKey struct {
 }
 
 // FindResult returns the result of an applied id, or an error if it cannot tell.
-func (t *Table) FindResult(id row.RequestID, now int64) (result []byte, isApplied bool, err error) {
+func (t *Table) FindResult(id row.RequestID, now int64) (result Result, isApplied bool, err error) {
 	if issueTime := id.GetIssueTime(); issueTime > maxIssueTime {
 		return nil, false, fmt.Errorf("request id has issueTime=%d, limit %d: %w", issueTime, maxIssueTime, row.ErrInvalid)
 	}
-	if result, isApplied = t.GetResult(id); !isApplied {
+	if result, isApplied = t.getResult(id); !isApplied {
 		err = t.checkIssueTime(id.GetIssueTime(), now)
 	}
 	return result, isApplied, err
 }
 
-// GetResult returns the result of an id that the table remembers.
-func (t *Table) GetResult(id row.RequestID) (result []byte, isFound bool) {
+// getResult returns the result of an id that the table remembers.
+func (t *Table) getResult(id row.RequestID) (result Result, isFound bool) {
 	entry := NewEntry(id, nil)
 	index, exists := t.findBucket(entry.group)
 	if !exists || t.buckets[index].members[entry.group]&entry.members == 0 {
@@ -116,29 +92,13 @@ func (t *Table) GetResult(id row.RequestID) (result []byte, isFound bool) {
 	return t.buckets[index].results[span[0]:span[1]], true
 }
 
-// BindToRow returns the form of id that identifies a write of only the row with key. It
-// has the bucket and the fingerprint of id. The other 54 bits are combined with a hash of key.
-func BindToRow(id row.RequestID, key []byte) row.RequestID {
+// bindToRow returns the form of id that identifies a write of only the row with key. It
+// has the bucket and bytes 8 to 11 of id. The other 54 bits are combined with a hash of key.
+func bindToRow(id row.RequestID, key []byte) row.RequestID {
 	hash := xxhash.Sum64(key)
 	binary.BigEndian.PutUint64(id[:], binary.BigEndian.Uint64(id[:])^hash>>(64-bucketTimeBits))
 	binary.BigEndian.PutUint32(id[12:], binary.BigEndian.Uint32(id[12:])^uint32(hash))
 	return id
-}
-
-// HasFingerprint reports whether a remembered id has fingerprint.
-func (t *Table) HasFingerprint(fingerprint uint32) bool {
-	for _, bucket := range slices.Backward(t.buckets) {
-		if bucket.fingerprints == nil {
-			bucket.fingerprints = make(map[uint32]bool, len(bucket.members))
-			for group := range bucket.members {
-				bucket.fingerprints[group.getFingerprint()] = true
-			}
-		}
-		if bucket.fingerprints[fingerprint] {
-			return true
-		}
-	}
-	return false
 }
 
 // AddEntry copies the ids and the result of entry into the table.
@@ -153,16 +113,9 @@ func (t *Table) AddEntry(entry Entry) {
 	bucket.idleTime = 0
 	t.HasIDsBelowFloor = t.HasIDsBelowFloor || entry.group.issueTime < t.Floor
 	bucket.members[entry.group] |= entry.members
-	if bucket.fingerprints != nil {
-		bucket.fingerprints[entry.group.getFingerprint()] = true
-	}
-	if bucket.callFingerprints != nil {
-		bucket.callFingerprints[entry.group.getCallPrefix()] |= entry.members
-	}
 	if len(entry.result) > 0 {
-		bucket.indexResendMark(entry.result)
-		bucket.indexHoldMark(entry.result)
-		t.indexClaimMark(bucket, entry.result)
+		_, markedTimestamp := entry.result.cutWaitMark()
+		bucket.waitMark = max(bucket.waitMark, markedTimestamp)
 		if bucket.resultSpans == nil {
 			bucket.resultSpans = map[resultKey][2]int{}
 		}
@@ -187,19 +140,14 @@ func (t *Table) ExpireEntries(elapsed, window time.Duration, now int64) (sizeByt
 	t.FollowTime(now)
 	t.buckets = slices.DeleteFunc(t.buckets, func(bucket *timeBucket) bool {
 		bucket.idleTime += elapsed
-		isForgotten := now != 0 && t.forgetBucket(bucket, now, window)
-		if isForgotten && t.openClaims == nil && len(bucket.claimGateways) > 0 {
-			t.inheritClaims(nil, bucket)
-		}
-		return isForgotten
+		return now != 0 && t.forgetBucket(bucket, now, window)
 	})
 	for len(t.Unused) > 0 && t.Unused[0].End < now-maxRetainedLead.Microseconds() {
 		t.Unused = t.Unused[1:]
 	}
 	t.HasIDsBelowFloor = len(t.buckets) > 0 && t.buckets[0].number<<bucketTimeBits < t.Floor
 	for _, bucket := range t.buckets {
-		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + (len(bucket.fingerprints)+2*len(bucket.callFingerprints)+2*len(bucket.resendTimes))*fingerprintEntryBytes +
-			2*len(bucket.claimGateways)*fingerprintEntryBytes + cap(bucket.results))
+		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + cap(bucket.results))
 	}
-	return sizeBytes + t.expireOpenClaims(window)
+	return sizeBytes
 }

@@ -19,8 +19,8 @@ func (h *Horizon) findUnusedRange(issueTime int64) int {
 	return slices.IndexFunc(h.Unused, func(unused *pb.IssueTimeRange) bool { return unused.Start <= issueTime && issueTime < unused.End })
 }
 
-// IsUnusedTime reports whether the table is complete for a current issueTime that is below its floor.
-func (t *Table) IsUnusedTime(issueTime, now int64, window time.Duration) bool {
+// isUnusedTime reports whether the table is complete for a current issueTime that is below its floor.
+func (t *Table) isUnusedTime(issueTime, now int64, window time.Duration) bool {
 	return issueTime >= now-window.Microseconds() && issueTime-now <= window.Microseconds() &&
 		t.findUnusedRange(issueTime) >= 0 && t.findForgottenRange(issueTime) == nil
 }

@@ -154,7 +154,7 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 	for index, input := range next.set.files[inputs.Start:inputs.End] {
 		addRequest := addEntry
 		if files := next.set.manifest.Files; isMarkedForErasure(files) || hasOverdueResults(files[inputs.Start+index], clusterTime) {
-			addRequest = func(entry dedup.Entry) { addEntry(entry.MapResult(eraseResultData)) }
+			addRequest = func(entry dedup.Entry) { addEntry(entry.EraseResultData()) }
 		}
 		if err := input.readRequestIDs(horizon.GetStorageFloor(), input.raiseCoalescedMarks(j.keys, next.set.manifest, addRequest)); err != nil {
 			return nil, err

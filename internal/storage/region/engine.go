@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
@@ -38,8 +39,6 @@ type Config struct {
 	GetFreeBytes func() (freeBytes int64, isLimit bool)
 	// IsServerDown, unless nil, reports whether a server is dead or does not answer. Repair soon removes such a one from the replica sets.
 	IsServerDown func(serverID uint64) bool
-	// NeedsUnboundRequestIDs has no effect.
-	NeedsUnboundRequestIDs func() bool
 	// WaitForMetastore, unless nil, returns nil when the store of manifests has answered a linearizable read.
 	WaitForMetastore func(context.Context) error
 	// PreloadsFiles replaces the page cache, for Files that bypass it.
@@ -66,7 +65,7 @@ type Engine struct {
 	feedSignals   chan struct{}
 
 	readScratches, writeScratches sync.Pool
-	results                       resultCache
+	results                       dedup.ResultStore
 
 	// These bound the calls of SetSchema that compact, and those that flush and commit.
 	schemaCompactionSlots, schemaChangeSlots cancelableLock
@@ -99,7 +98,8 @@ func NewEngine(config Config) *Engine {
 	config.Budget = cmp.Or(config.Budget, admission.NewBudget(config.MemoryBytes))
 	config.Background = cmp.Or(config.Background, background.NewBudget(0))
 	e := &Engine{config: config, startTime: time.Now(), cache: blockcache.New(config.MemoryBytes), wakeups: make(chan struct{}, 1)}
-	e.memory.totalBytes, e.results.sizeBytes = config.MemoryBytes, &e.memory.results
+	e.memory.totalBytes = config.MemoryBytes
+	e.results = dedup.ResultStore{CachedBytes: &e.memory.results, TableBytes: &e.memory.requestIDs, CapacityBytes: e.memory.getShareBytes(resultPercent)}
 	e.feedSignals, e.clockRequests = make(chan struct{}, 1), make(chan *Region, maxClockRequestCount)
 	e.schemaCompactionSlots, e.schemaChangeSlots = make(cancelableLock, maxSchemaCompactionCount), make(cancelableLock, maxSchemaChangeCount)
 	e.largeCellsMemory = semaphore.NewWeighted(e.memory.getShareBytes(largeCellsPercent))

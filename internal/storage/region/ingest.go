@@ -214,11 +214,11 @@ type linkedFiles struct {
 	timestampMark int64
 	commit        ManifestCommitter
 	// findDuplicate, if set, replaces findIngestionResult.
-	findDuplicate func(row.RequestID) (encodedResult, error)
+	findDuplicate func(row.RequestID) (dedup.Result, error)
 }
 
 // commitFiles returns result, or for a duplicate that of the original.
-func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedRanges []row.Range, linked linkedFiles) (encodedResult, error) {
+func (i *Ingestion) commitFiles(id row.RequestID, result dedup.Result, deletedRanges []row.Range, linked linkedFiles) (dedup.Result, error) {
 	r := i.region
 	if id.GetIssueTime() <= 0 {
 		return nil, fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
@@ -316,7 +316,7 @@ func (r *Region) FindIngestion(id row.RequestID) error {
 	return err
 }
 
-func (r *Region) findIngestionResult(id row.RequestID) (encodedResult, error) {
+func (r *Region) findIngestionResult(id row.RequestID) (dedup.Result, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.state.checkOwned(); err != nil {

@@ -44,7 +44,6 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
 	horizon, durable := r.requestIDs.Horizon, r.durable.GetTime()
-	openClaims := r.requestIDs.EncodeExpiredClaims()
 	manifest, err := r.manifest, errors.Join(r.state.checkCommittable(), ctx.Err())
 	r.mutex.Unlock()
 	if err != nil {
@@ -52,7 +51,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	}
 	manifest = proto.CloneOf(manifest)
 	horizon.StoreInManifest(manifest)
-	manifest.OpenClaims = openClaims
+	manifest.OpenClaims = nil
 	manifest.ExpiryLimit = durable.RaiseExpiryLimit(manifest).ExpiryLimit
 	committed.update(manifest)
 	if waitDuration := r.updateChangeLog(manifest, &committed); waitDuration > 0 {

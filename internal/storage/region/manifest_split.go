@@ -56,7 +56,6 @@ func CoalesceManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	horizon := dedup.GetHorizon(coalesced)
 	horizon.AddHorizon(dedup.GetHorizon(right))
 	horizon.StoreInManifest(coalesced)
-	coalesced.OpenClaims = slices.Concat(coalesced.OpenClaims, right.OpenClaims)
 	coalesced.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)
 	coalesced.RestoreReceipts = uniteRestoreReceipts(coalesced.RestoreReceipts, right.RestoreReceipts...)
 	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {

@@ -35,7 +35,7 @@ const (
 //	standbys    the larger standbys are discarded (Standbys.checkMemory)
 //	feeds       the feed that would exceed it stops (Feed.addRecord)
 //	requestIDs  a shorter window (selectRequestWindow)
-//	results     the oldest are evicted (resultCache)
+//	results     the oldest are evicted (dedup.ResultStore)
 //	retired     no further row is pinned (CheckPinMemory)
 //	jobs        a job waits before it writes a large cell (jobMemory)
 //	ingestions  none begins, then they commit, and then they abort (Ingestion.exceedsMemory)

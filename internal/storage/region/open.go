@@ -82,7 +82,6 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 
 // loadRequests and finishOpening run before the region is shared, so they need no mutex.
 func (r *Region) loadRequests(files []*file) error {
-	r.requestIDs.AddExpiredClaims(r.manifest.OpenClaims)
 	horizon := dedup.GetHorizon(r.manifest)
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	for _, listed := range files {

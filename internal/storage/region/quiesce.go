@@ -8,7 +8,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
 // Quiesce prepares a move, split or merge: it refuses writes and flushes
@@ -32,7 +31,6 @@ func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
 	}
 	manifest := proto.CloneOf(r.manifest)
 	manifest.Logs = nil
-	manifest.OpenClaims = r.requestIDs.EncodeClaimsForMerge(regionclock.ReadSource(r.engine.config.Clock).ClusterMicroseconds)
 	return manifest, nil
 }
 

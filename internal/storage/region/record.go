@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
@@ -32,7 +33,7 @@ type record struct {
 	kind recordKind
 	regionclock.RecordTime
 	id     row.RequestID
-	result encodedResult
+	result dedup.Result
 	delta  row.Delta
 	keys   row.Range
 	change changelog.Stamp

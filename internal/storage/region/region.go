@@ -119,7 +119,7 @@ func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit Mani
 	}
 	r.replaceSources(manifest, set.active, set.frozen)
 	r.inheritedFlushTime = time.Now().Add(minInheritedFlushDelay + rand.N(2*minInheritedFlushDelay))
-	r.inheritMillisecondState()
+	r.milliseconds.inheritWaitMark(r.requestIDs.GetWaitMark(), r.clock.GetLastTime().Timestamp)
 	r.epoch, r.log, r.commit, r.state = epoch, log, commit, stateWritable
 	return nil
 }

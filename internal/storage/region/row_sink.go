@@ -159,7 +159,7 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 		ExpiryTimestamp: s.expiries.selectRewriteTime(expiryTime),
 		RequestBytes:    s.GetSideBlockBytes(),
 		HasOnlyRequests: s.isEmpty(),
-		HasNoResultData: !hasBlockResultData(next.requestIDs),
+		HasNoResultData: !next.requestIDs.HasResultData(),
 		WriteTimestamp:  cmp.Or(next.writeTimestamp, expiryTime, 1),
 	}
 	if !reference.HasNoResultData {

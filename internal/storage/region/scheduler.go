@@ -186,7 +186,7 @@ func (s *scheduler) advanceTime() {
 	}
 	s.startClockCommits(stalled)
 	s.engine.memory.requestIDs.Store(requestBytes)
-	s.engine.results.expireResults(tickInterval)
+	s.engine.results.ExpireResults(tickInterval)
 	s.engine.memory.overdrafts.Store(s.engine.memory.overdrafts.Load() * 15 / 16)
 }
 

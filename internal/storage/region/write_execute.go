@@ -40,22 +40,17 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		return pendingReply{}, fmt.Errorf("write to region %d: %w", r.id, errNoClusterTime)
 	}
 	if !id.IsZero() {
-		storedID, result, isApplied, err := r.findRequest(executed, now.ClusterTime)
-		id = storedID
+		window := r.engine.selectRequestWindow(r.engine.memory.requestIDs.Load())
+		request := dedup.Request{ID: id, Key: executed.key, IsGenerated: executed.hasGeneratedID, IsSequential: executed.hasSequentialID}
+		found, err := r.requestIDs.FindRequest(request, now.ClusterTime, window, &r.engine.results)
 		if err != nil {
 			return pendingReply{}, err
 		}
-		if isApplied {
+		if found.IsApplied {
 			r.counters.duplicateWriteCount.Add(1)
-			result, isFound := r.engine.loadResult(id, result)
-			if !isFound { // The client reports an unknown outcome.
-				return pendingReply{}, &dedup.StaleRequestError{RegionTime: now.ClusterTime}
-			}
-			if r.hasCollidingID(executed, id) {
-				result = encodeResult(&row.Result{Matched: true})
-			}
-			return pendingReply{done: executed.done, result: result}, nil
+			return pendingReply{done: executed.done, result: found.Result}, nil
 		}
+		id = found.StoredID
 	}
 	set := r.sources.Load()
 	if err := r.writeLoad.admitWrite(set, executed.mutation); err != nil {
@@ -69,9 +64,9 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	} else if err := r.buildRowRecord(scratch, set, executed, now); err != nil {
 		return pendingReply{}, err
 	}
-	var unloggedResult encodedResult
-	if len(built.result) > maxSmallResultBytes && len(built.result)+built.delta.GetSize() > maxRecordWithResultBytes {
-		unloggedResult, built.result = built.result, r.engine.cacheResult(id, built.result)
+	var unloggedResult dedup.Result
+	if len(built.result) > dedup.MaxSmallResultBytes && len(built.result)+built.delta.GetSize() > maxRecordWithResultBytes {
+		unloggedResult, built.result = built.result, r.engine.results.CacheResult(id, built.result)
 	}
 	if err := r.appendRecord(scratch, now.ClusterTime); err != nil {
 		return pendingReply{}, err
@@ -90,8 +85,8 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 }
 
 // encodeRangeEnd returns the result of a write to keys.
-func encodeRangeEnd(keys row.Range) encodedResult {
-	return encodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
+func encodeRangeEnd(keys row.Range) dedup.Result {
+	return dedup.EncodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
 }
 
 func buildRangeRecord(built *record, keys row.Range) {
@@ -108,13 +103,6 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 		return err
 	}
 	if err := checkTimestamps(set.schema, executed.mutation, now); err != nil {
-		return err
-	}
-	resendResult, isAdmitted := r.checkResend(executed, now)
-	if built.result = resendResult; !isAdmitted {
-		return nil
-	}
-	if err := r.checkResendVersion(executed, now); err != nil {
 		return err
 	}
 	needsRead := r.milliseconds.needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||
@@ -135,15 +123,11 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 			return ErrWouldBlock
 		}
 		operations, now, executed.readExpiryTime = resolved.operations, resolved.time, resolved.readExpiryTime
-		if len(resendResult) == 0 || len(resolved.result) > len(encodeResult(&row.Result{Matched: true})) {
-			built.result = resolved.result // It has cells or a rejection.
-		}
-		built.RecordTime = now.RecordTime
+		built.RecordTime, built.result = now.RecordTime, resolved.result
 	}
 	if r.milliseconds.observeWrite(executed, operations, now) {
 		executed.releaseUptime = r.getMillisecondEnd(now.CellTimestamp)
 	}
-	r.addNonceMark(built, executed.mutation.CallNonce)
 	built.result = r.milliseconds.markResult(built.result, executed.mutation, now)
 	if executed.delta != nil && !needsRead {
 		built.kind, built.delta = recordDelta, *executed.delta
@@ -207,7 +191,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 		active.addChange(applied)
 	}
 	if !applied.id.IsZero() {
-		entry := dedup.NewEntry(applied.id, r.engine.storeResult(applied.id, applied.result))
+		entry := dedup.NewEntry(applied.id, r.engine.results.StoreResult(applied.id, applied.result))
 		r.requestIDs.AddEntry(entry)
 		active.requestIDs.AddEntry(entry)
 	}

@@ -21,25 +21,26 @@ const (
 type millisecondState struct {
 	// hasRoundingCaller is set once a caller of the Bigtable API has written the current time in whole milliseconds.
 	hasRoundingCaller bool
-	// lastUnheldTimestamp bounds the server timestamps that were written before that, or by an earlier owner without a hold mark.
-	lastUnheldTimestamp int64
-	// markedInterval is the number of the holdMarkInterval of the latest hold mark.
+	// maxEarlyTimestamp bounds the server timestamps that were written before that, or by an earlier
+	// owner without a wait mark. They may have been visible before the end of their millisecond.
+	maxEarlyTimestamp int64
+	// markedInterval is the number of the waitMarkInterval of the latest wait mark.
 	markedInterval int64
 }
 
-// getUnheldTimes returns the argument of resolve.MayBeHidden for the operations of mutation.
-func (m *millisecondState) getUnheldTimes(mutation *row.Mutation, now regionclock.WriteTime) row.TimeRange {
+// getEarlyTimes returns the argument of resolve.MayBeHidden for the operations of mutation.
+func (m *millisecondState) getEarlyTimes(mutation *row.Mutation, now regionclock.WriteTime) row.TimeRange {
 	start := now.ClusterTime - maxCallerDelay
-	if now.Granularity > 1 || mutation.Flags&row.HasRoundingCaller == 0 || m.lastUnheldTimestamp <= start {
+	if now.Granularity > 1 || mutation.Flags&row.HasRoundingCaller == 0 || m.maxEarlyTimestamp <= start {
 		return row.TimeRange{}
 	}
-	return row.TimeRange{Start: start, End: m.lastUnheldTimestamp + 1}
+	return row.TimeRange{Start: start, End: m.maxEarlyTimestamp + 1}
 }
 
 // needsNewestVersions reports whether mutation has a rounded timestamp that a version could hide.
 // A caller whose clock is ahead may have written a version of this millisecond at any earlier time.
 func (m *millisecondState) needsNewestVersions(mutation *row.Mutation, now regionclock.WriteTime) bool {
-	times := m.getUnheldTimes(mutation, now)
+	times := m.getEarlyTimes(mutation, now)
 	return now.Granularity <= 1 && slices.ContainsFunc(mutation.Operations, func(operation row.Operation) bool {
 		return resolve.IsRoundedSet(operation) || times.End != 0 && resolve.MayBeHidden(&operation, times) ||
 			mutation.Flags&row.ReplacesFinerVersions != 0 && resolve.IsMillisecondSet(&operation)
@@ -59,7 +60,7 @@ func (m *millisecondState) observeCaller(mutation *row.Mutation, now regionclock
 
 // observeWrite notes a write that resolved to operations, and reports whether
 // it must stay invisible and unacknowledged until the end of the millisecond.
-func (m *millisecondState) observeWrite(executed *write, operations []row.Operation, now regionclock.WriteTime) (isHeld bool) {
+func (m *millisecondState) observeWrite(executed *write, operations []row.Operation, now regionclock.WriteTime) (mustWait bool) {
 	if now.Granularity > 1 {
 		return false
 	}
@@ -70,10 +71,10 @@ func (m *millisecondState) observeWrite(executed *write, operations []row.Operat
 	for index := range operations {
 		operation := &operations[index]
 		if operation.Kind == row.SetCell && operation.GetTimestamp(now.CellTimestamp) == now.CellTimestamp {
-			if isHeld = m.hasRoundingCaller || operation.RoundsTimestamp; !isHeld {
-				m.lastUnheldTimestamp = now.CellTimestamp
+			if mustWait = m.hasRoundingCaller || operation.RoundsTimestamp; !mustWait {
+				m.maxEarlyTimestamp = now.CellTimestamp
 			}
-			return isHeld
+			return mustWait
 		}
 	}
 	return false
@@ -92,7 +93,7 @@ func (r *Region) getMillisecondEnd(timestamp int64) time.Duration {
 // a batch would stop the region for a millisecond for each version of a column.
 func needsNextMillisecond(executed *write, resolved *resolution) bool {
 	kind, now := executed.mutation.Condition.Kind, resolved.time
-	if executed.hasAwaitedMillisecond || kind == row.ConditionNone || kind == row.ConditionNewFingerprint ||
+	if executed.hasAwaitedMillisecond || kind == row.ConditionNone ||
 		now.CellTimestamp%microsecondsPerMillisecond == 0 || now.Timestamp-now.ClusterTime >= microsecondsPerMillisecond {
 		return false
 	}

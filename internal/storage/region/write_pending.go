@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
@@ -28,7 +29,7 @@ type pendingReply struct {
 	// queueReply sets these.
 	expiryLimit, changeTime int64
 	done                    func(row.Result, error)
-	result                  encodedResult
+	result                  dedup.Result
 }
 
 func (p pendingReply) getRecordTime() regionclock.RecordTime {
@@ -41,7 +42,7 @@ func (p pendingReply) sendReply(err error) {
 	case err != nil:
 		p.done(row.Result{}, err)
 	default:
-		p.done(p.result.decodeResult())
+		p.done(p.result.Decode())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
@@ -18,7 +19,7 @@ import (
 type resolution struct {
 	time       regionclock.WriteTime
 	operations []row.Operation
-	result     encodedResult
+	result     dedup.Result
 	// readExpiryTime is the lowest getFirstExpiryTime of the mutation's reads.
 	readExpiryTime int64
 }
@@ -65,15 +66,15 @@ func (e *Engine) resolveMutation(input resolverInput, key []byte, mutation *row.
 		}
 	}
 	times := resolve.Times{CellTimestamp: now.CellTimestamp, Granularity: now.Granularity, ExpiryTime: expiryTime, MinRoundedTimestamp: now.MinRoundedTimestamp}
-	times.UnheldTimes = input.milliseconds.getUnheldTimes(mutation, now)
+	times.EarlyTimes = input.milliseconds.getEarlyTimes(mutation, now)
 	outcome, err := resolve.EvaluateMutation(mutation, set.schema, times, memory, readers)
 	switch {
 	case err != nil:
 		return nil, err
 	case outcome.Rejection != nil:
-		return &resolution{time: now, result: encodeRejection(outcome.Rejection), readExpiryTime: readExpiryTime}, nil
+		return &resolution{time: now, result: dedup.EncodeRejection(outcome.Rejection), readExpiryTime: readExpiryTime}, nil
 	default:
-		return &resolution{time: now, operations: outcome.Operations, result: encodeResult(&outcome.Result), readExpiryTime: readExpiryTime}, nil
+		return &resolution{time: now, operations: outcome.Operations, result: dedup.EncodeResult(&outcome.Result), readExpiryTime: readExpiryTime}, nil
 	}
 }
 

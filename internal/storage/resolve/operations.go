@@ -32,9 +32,6 @@ type resolver struct {
 }
 
 func (r *resolver) isMatch(condition *row.Condition, isSelectionMatch bool) bool {
-	if condition.Kind == row.ConditionNewFingerprint {
-		return true // The region checks it.
-	}
 	if condition.HasSelection() || condition.Kind == row.ConditionAllDigestsEqual {
 		return isSelectionMatch
 	}

@@ -20,7 +20,7 @@ func NeedsRead(mutation *row.Mutation) bool {
 			return true
 		}
 	}
-	return mutation.Condition.Kind != row.ConditionNone && mutation.Condition.Kind != row.ConditionNewFingerprint
+	return mutation.Condition.Kind != row.ConditionNone
 }
 
 func isDependent(operation *row.Operation) bool {
@@ -42,8 +42,8 @@ type Times struct {
 	ExpiryTime int64
 	// MinRoundedTimestamp is the least to which CellTimestamp may be rounded down.
 	MinRoundedTimestamp int64
-	// UnheldTimes is as for MayBeHidden.
-	UnheldTimes row.TimeRange
+	// EarlyTimes is as for MayBeHidden.
+	EarlyTimes row.TimeRange
 }
 
 // Outcome is an evaluated mutation.
@@ -106,7 +106,7 @@ func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memo
 			return Outcome{}, err
 		}
 	}
-	if rejection, err := findHiddenSet(operations, now.UnheldTimes, readRow); rejection != nil || err != nil {
+	if rejection, err := findHiddenSet(operations, now.EarlyTimes, readRow); rejection != nil || err != nil {
 		return Outcome{Rejection: rejection}, err
 	}
 	if state.setTimestamp, err = chooseSetTimestamp(operations, schema, now, readRow); err != nil {

@@ -95,16 +95,16 @@ func adoptFinerTimestamps(operations []row.Operation, readRow RowReader) ([]row.
 	})
 }
 
-// MayBeHidden reports whether operation sets a cell at a whole millisecond within unheldTimes. Those are the
+// MayBeHidden reports whether operation sets a cell at a whole millisecond within earlyTimes. Those are the
 // times whose server timestamps may have been visible before their millisecond ended. The zero range has none.
-func MayBeHidden(operation *row.Operation, unheldTimes row.TimeRange) bool {
-	return IsMillisecondSet(operation) && operation.Timestamp >= unheldTimes.Start && operation.Timestamp < unheldTimes.End
+func MayBeHidden(operation *row.Operation, earlyTimes row.TimeRange) bool {
+	return IsMillisecondSet(operation) && operation.Timestamp >= earlyTimes.Start && operation.Timestamp < earlyTimes.End
 }
 
 // findHiddenSet rejects an operation with MayBeHidden whose column has a newest version later in its millisecond.
 // Its caller may have read its clock after that version's write, or chosen the lower timestamp, so no outcome suits both.
-func findHiddenSet(operations []row.Operation, unheldTimes row.TimeRange, readRow RowReader) (rejection, err error) {
-	if unheldTimes.End == 0 {
+func findHiddenSet(operations []row.Operation, earlyTimes row.TimeRange, readRow RowReader) (rejection, err error) {
+	if earlyTimes.End == 0 {
 		return nil, nil
 	}
 	var columns []row.Column
@@ -118,13 +118,13 @@ func findHiddenSet(operations []row.Operation, unheldTimes row.TimeRange, readRo
 			deletedFamilies[name[0]] = true
 		case operation.Kind == row.DeleteColumn && operation.TimeRange.IsUnbounded():
 			deletedColumns[name] = true
-		case MayBeHidden(operation, unheldTimes):
+		case MayBeHidden(operation, earlyTimes):
 			columns, timestamps[name] = append(columns, operation.GetColumn()), max(timestamps[name], operation.Timestamp)
 		}
 	}
 	err = visitNewestCells(columns, readRow, func(cell row.Cell) {
 		name, rounded := [2]string{string(cell.Family), string(cell.Qualifier)}, row.RoundDown(cell.Timestamp, time.Millisecond.Microseconds())
-		if timestamps[name] == rounded && cell.Timestamp > rounded && cell.Timestamp < unheldTimes.End && !deletedColumns[name] && !deletedFamilies[name[0]] {
+		if timestamps[name] == rounded && cell.Timestamp > rounded && cell.Timestamp < earlyTimes.End && !deletedColumns[name] && !deletedFamilies[name[0]] {
 			rejection = fmt.Errorf("a cell of column %s:%q with timestamp=%d would be hidden by the version with timestamp=%d of the same millisecond; write it again with the current time",
 				cell.Family, cell.Qualifier, rounded, cell.Timestamp)
 		}

@@ -4,7 +4,7 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			"an id that could not be retained is refused",
-			"storage/dedup/horizon.go", "return h.CheckLead(issueTime, now, maxRetainedLead)", "return nil",
+			"storage/dedup/horizon.go", "return h.checkLead(issueTime, now, maxRetainedLead)", "return nil",
 			"storage/region", "RequestIDAppliesOnceAtAnyLead",
 		},
 		{
@@ -14,7 +14,7 @@ func init() {
 		},
 		{
 			"a request id is bound to its row",
-			"storage/region/write_request_id.go", "storedID = boundID", "_ = boundID",
+			"storage/dedup/find.go", "id = boundID", "_ = boundID",
 			"storage/region", "SharedRequestID",
 		},
 		{

@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, engineMutants...) }
 
 var engineMutants = []mutant{
 	{
+		"engine: the resend flags of an earlier gateway are not ignored",
+		"protocol/clientrpc/gateway_v3.go", "mutation.Flags&resendFlags != 0", "false",
+		"server", "ResendRulesOfAnEarlierGateway",
+	},
+	{
 		"engine: a server timestamp is above a future cell of a file",
 		"storage/region/future_cells.go", "return max(maxTimestamp, s.maxFileTimestamp)", "return maxTimestamp",
 		"storage/region", "ServerTimestampIsAboveAFutureCell",
@@ -35,7 +40,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a request id without its row acknowledges no caller's write",
-		"storage/region/write_request_id.go", "&& !executed.hasGeneratedID", "&& false",
+		"storage/dedup/find.go", "&& !request.IsGenerated", "&& false",
 		"storage/region", "RequestIDThatIsStoredWithoutItsRow",
 	},
 	{
@@ -75,7 +80,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a duplicate is not applied",
-		"storage/region/write_execute.go", "if isApplied {", "if isApplied && false {",
+		"storage/region/write_execute.go", "if found.IsApplied {", "if found.IsApplied && false {",
 		"storage/region", "LateRetryDoesNotRestore",
 	},
 	{

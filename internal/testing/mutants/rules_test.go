@@ -33,7 +33,7 @@ var mutants = []mutant{
 	},
 	{
 		"a duplicate whose result was evicted gets no other result",
-		"storage/region/result_cache.go", "return result, isFound", "return result, isFound || true",
+		"storage/dedup/result_store.go", "return result, isFound", "return result, isFound || true",
 		"storage/region", "ResultsOfAppendsAreBounded",
 	},
 	{
@@ -210,11 +210,6 @@ var mutants = []mutant{
 		"a forgotten future id is refused",
 		"storage/dedup/horizon.go", "case forgotten != nil &&", "case false &&",
 		"storage/region", "RequestIDFromTheFuture",
-	},
-	{
-		"a marked Bigtable resend does not apply twice",
-		"storage/region/write_resend.go", "r.requestIDs.HasFingerprint(executed.id.GetFingerprint())", "false",
-		"frontend/bigtable", "MarkedResend",
 	},
 	{
 		"a gateway's caller has only its own rights",
