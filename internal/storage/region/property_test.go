@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
+	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 	"github.com/kobalt-grid/regiondb/internal/testing/model"
 	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
 )
@@ -24,7 +25,7 @@ import (
 var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestEngineMatchesModel")
 
 // TestEngineMatchesModel applies random writes to a table of regions and to the
-// model, with flushes, compactions, moves, splits, merges, schema changes and
+// model, with ingestions, flushes, compactions, moves, splits, merges, schema changes and
 // crashes in between, with and without standbys, and compares every reply.
 func TestEngineMatchesModel(t *testing.T) {
 	for seed := range *seedCount {
@@ -81,7 +82,7 @@ func runComparison(t *testing.T, seed uint64) {
 	}{
 		{110, c.writeRow}, {4, c.deleteRange}, {6, c.retryRequest}, {10, c.compareReads}, {12, c.flushRegion}, {1, c.compactRegion},
 		{1, c.moveRegion}, {2, c.splitRegion}, {2, c.coalesceRegions}, {1, c.changeSchema}, {2, c.crashServer},
-		{30, c.updateStandbys}, {2, c.warmTarget},
+		{30, c.updateStandbys}, {3, c.ingestRow}, {2, c.warmTarget},
 		{6, c.compactNewerFiles}, {2, func() { c.fixture.Engine.SetCompactionPaused(c.drawChance(60)) }},
 	} {
 		steps = append(steps, slices.Repeat([]func(){step.run}, step.weight)...)
@@ -167,6 +168,30 @@ func (c *comparison) writeRow() { c.executeRequest(c.drawRowRequest()) }
 
 func (c *comparison) deleteRange() {
 	c.executeRequest(&request{id: newRequestID(c.now, c.Uint64()), keys: c.drawRange()})
+}
+
+// singleRow is a region.MutationReader.
+type singleRow struct{ request }
+
+func (s *singleRow) PeekKey() ([]byte, error) { return s.key, nil }
+
+func (s *singleRow) ReadMutation() (*row.Mutation, error) {
+	s.key = nil
+	return s.mutation, nil
+}
+
+func (c *comparison) ingestRow() {
+	ingested := c.drawRowRequest()
+	if ingested.mutation.Condition.Kind != row.ConditionNone || resolve.NeedsRead(ingested.mutation) {
+		return
+	}
+	ingestion, err := c.getRegion(ingested.key).BeginIngestion(c.t.Context())
+	require.NoError(c.t, err)
+	defer ingestion.Release()
+	if err = ingestion.AddRows(&singleRow{*ingested}); err == nil {
+		err = ingestion.Commit(ingested.id, nil)
+	}
+	require.Equal(c.t, formatReply(c.model.Mutate(string(ingested.key), ingested.mutation)), formatReply(row.Result{}, err))
 }
 
 // retryRequest expects the original's reply and, as the model is not told, no effect.
