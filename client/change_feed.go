@@ -256,7 +256,7 @@ func (f *changeFeed) checkNoChangeBeforeReport(ctx context.Context, finished fee
 		lookahead.ranges = slices.DeleteFunc(lookahead.ranges, func(r feedRange) bool {
 			return r.status == change.StatusAtFamilies || !lookahead.isUnfinished(r)
 		})
-		isWaiting := func(r feedRange) bool { return r.status == change.StatusCurrent || r.status == change.StatusHeld }
+		isWaiting := func(r feedRange) bool { return r.status == change.StatusCurrent || r.status == change.StatusUndecided }
 		if slices.ContainsFunc(lookahead.ranges, isWaiting) && !clock.Sleep(ctx, endPollInterval) {
 			return ctx.Err()
 		}

@@ -99,8 +99,8 @@ func (c *serverCaller) hasUncommittedCopies(ctx context.Context, holder *pb.Serv
 	ctx, cancel := context.WithTimeout(ctx, 2*copyCheckTimeout)
 	defer cancel()
 	servers := slices.DeleteFunc(slices.Clone(c.tracker.directory.ListServers()), isDown)
-	responses, errs := syncutil.CallEach(servers, maxConcurrentCallCount, func(server *pb.Server) (*pb.ListHoldsResponse, error) {
-		return callServer(ctx, c, server.Incarnation, filestore.ListHolds, &pb.ListHoldsRequest{ServerId: server.Id, Incarnation: server.Incarnation})
+	responses, errs := syncutil.CallEach(servers, maxConcurrentCallCount, func(server *pb.Server) (*pb.ListCommitIntentsResponse, error) {
+		return callServer(ctx, c, server.Incarnation, filestore.ListCommitIntents, &pb.ListCommitIntentsRequest{ServerId: server.Id, Incarnation: server.Incarnation})
 	})
 	request := &pb.CheckCopiesRequest{ServerId: holder.Id}
 	for _, response := range responses {

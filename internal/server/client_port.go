@@ -173,7 +173,7 @@ func (s *Server) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 // cancelWhenIsolated lets the client try another server when this one has no
 // contact with a majority of the coordinators.
 func (s *Server) cancelWhenIsolated(ctx context.Context, cancel context.CancelCauseFunc) {
-	for clock.Sleep(ctx, holdTimeout) {
+	for clock.Sleep(ctx, regionWaitTimeout) {
 		if !s.current.Load().lease.HasCoordinatorContact() {
 			cancel(errors.New("no majority of the coordinators answers this server"))
 		}

@@ -96,11 +96,11 @@ func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route
 		return false
 	}
 	n.prepared[route.RegionId], prepared.loaded = prepared, make(chan struct{})
-	n.tasks.Go(func() { n.holdPreparedRegion(prepared, route, slots) })
+	n.tasks.Go(func() { n.retainPreparedRegion(prepared, route, slots) })
 	return true
 }
 
-func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, route *pb.Route, slots replaySlots) {
+func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, route *pb.Route, slots replaySlots) {
 	ownerless := proto.CloneOf(route)
 	ownerless.Incarnation = 0
 	opened, err := n.server.loadRegion(n.ctx, ownerless, prepared.manifest, slots)

@@ -17,9 +17,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
-// holdTimeout is how long a request waits for its region before the client is
-// told to retry. Holding spares the client a back-off during a handover.
-const holdTimeout = time.Second
+// regionWaitTimeout is how long a request waits for its region before the client is
+// told to retry. Waiting spares the client a back-off during a handover.
+const regionWaitTimeout = time.Second
 
 // changeBroadcast is a Broadcast with a second way to wait, for requests. A takeover opens
 // hundreds of regions while thousands of requests wait, each for one of them.
@@ -126,7 +126,7 @@ func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	if !from.mayBlock() {
 		return region.ErrWouldBlock
 	}
-	ctx, cancel := context.WithDeadline(from.ctx, from.queueTime.Add(holdTimeout))
+	ctx, cancel := context.WithDeadline(from.ctx, from.queueTime.Add(regionWaitTimeout))
 	defer cancel()
 	defer s.clientServer.WaitForQuantum()
 	if owned != nil && !owned.isRetired.Load() {

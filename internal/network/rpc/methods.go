@@ -108,10 +108,10 @@ const (
 
 // Package filestore.
 const (
-	MethodFileWriteChunk  Method = 144
-	MethodFileReadChunk   Method = 145
-	MethodFileCheckCopies Method = 146
-	MethodFileListHolds   Method = 147
+	MethodFileWriteChunk        Method = 144
+	MethodFileReadChunk         Method = 145
+	MethodFileCheckCopies       Method = 146
+	MethodFileListCommitIntents Method = 147
 )
 
 // MethodIdentify is served by both ports; see ExpectedNode.

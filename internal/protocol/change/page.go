@@ -36,8 +36,8 @@ const (
 	StatusPartial Status = iota
 	// StatusCurrent means that no change that was acknowledged before the request remains.
 	StatusCurrent
-	// StatusHeld means that later changes are in an undecided tail.
-	StatusHeld
+	// StatusUndecided means that later changes are in an undecided tail.
+	StatusUndecided
 	// StatusAtFamilies means that the next change is a KindFamilies with Page.SchemaVersion.
 	StatusAtFamilies
 	// StatusDisabled, StatusExpired and StatusLost refuse the query. For the last two,

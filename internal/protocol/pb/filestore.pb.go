@@ -508,8 +508,8 @@ func (x *CheckCopiesResponse) GetAbsentFiles() []*FileKey {
 	return nil
 }
 
-// ListHoldsRequest asks which files an incarnation may still commit.
-type ListHoldsRequest struct {
+// ListCommitIntentsRequest asks which files an incarnation may still commit.
+type ListCommitIntentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ServerId      uint64                 `protobuf:"varint,1,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -517,20 +517,20 @@ type ListHoldsRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListHoldsRequest) Reset() {
-	*x = ListHoldsRequest{}
+func (x *ListCommitIntentsRequest) Reset() {
+	*x = ListCommitIntentsRequest{}
 	mi := &file_regiondb_v1_filestore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListHoldsRequest) String() string {
+func (x *ListCommitIntentsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListHoldsRequest) ProtoMessage() {}
+func (*ListCommitIntentsRequest) ProtoMessage() {}
 
-func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+func (x *ListCommitIntentsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_filestore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -542,46 +542,46 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
-func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListCommitIntentsRequest.ProtoReflect.Descriptor instead.
+func (*ListCommitIntentsRequest) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_filestore_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ListHoldsRequest) GetServerId() uint64 {
+func (x *ListCommitIntentsRequest) GetServerId() uint64 {
 	if x != nil {
 		return x.ServerId
 	}
 	return 0
 }
 
-func (x *ListHoldsRequest) GetIncarnation() uint64 {
+func (x *ListCommitIntentsRequest) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-type ListHoldsResponse struct {
+type ListCommitIntentsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*FileKey             `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListHoldsResponse) Reset() {
-	*x = ListHoldsResponse{}
+func (x *ListCommitIntentsResponse) Reset() {
+	*x = ListCommitIntentsResponse{}
 	mi := &file_regiondb_v1_filestore_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListHoldsResponse) String() string {
+func (x *ListCommitIntentsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListHoldsResponse) ProtoMessage() {}
+func (*ListCommitIntentsResponse) ProtoMessage() {}
 
-func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+func (x *ListCommitIntentsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_filestore_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -593,12 +593,12 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
-func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListCommitIntentsResponse.ProtoReflect.Descriptor instead.
+func (*ListCommitIntentsResponse) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_filestore_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ListHoldsResponse) GetFiles() []*FileKey {
+func (x *ListCommitIntentsResponse) GetFiles() []*FileKey {
 	if x != nil {
 		return x.Files
 	}
@@ -642,11 +642,11 @@ const file_regiondb_v1_filestore_proto_rawDesc = "" +
 	"\rmissing_files\x18\x01 \x03(\v2\x14.regiondb.v1.FileKeyR\fmissingFiles\x12\x1f\n" +
 	"\vis_impaired\x18\x02 \x01(\bR\n" +
 	"isImpaired\x127\n" +
-	"\fabsent_files\x18\x03 \x03(\v2\x14.regiondb.v1.FileKeyR\vabsentFiles\"Q\n" +
-	"\x10ListHoldsRequest\x12\x1b\n" +
+	"\fabsent_files\x18\x03 \x03(\v2\x14.regiondb.v1.FileKeyR\vabsentFiles\"Y\n" +
+	"\x18ListCommitIntentsRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"?\n" +
-	"\x11ListHoldsResponse\x12*\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"G\n" +
+	"\x19ListCommitIntentsResponse\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.regiondb.v1.FileKeyR\x05files*\xa5\x01\n" +
 	"\vFilePurpose\x12\x16\n" +
 	"\x12FILE_PURPOSE_FLUSH\x10\x00\x12\x1b\n" +
@@ -671,15 +671,15 @@ func file_regiondb_v1_filestore_proto_rawDescGZIP() []byte {
 var file_regiondb_v1_filestore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_regiondb_v1_filestore_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_regiondb_v1_filestore_proto_goTypes = []any{
-	(FilePurpose)(0),            // 0: regiondb.v1.FilePurpose
-	(*FileKey)(nil),             // 1: regiondb.v1.FileKey
-	(*WriteChunkRequest)(nil),   // 2: regiondb.v1.WriteChunkRequest
-	(*ReadChunkRequest)(nil),    // 3: regiondb.v1.ReadChunkRequest
-	(*ReadChunkResponse)(nil),   // 4: regiondb.v1.ReadChunkResponse
-	(*CheckCopiesRequest)(nil),  // 5: regiondb.v1.CheckCopiesRequest
-	(*CheckCopiesResponse)(nil), // 6: regiondb.v1.CheckCopiesResponse
-	(*ListHoldsRequest)(nil),    // 7: regiondb.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),   // 8: regiondb.v1.ListHoldsResponse
+	(FilePurpose)(0),                  // 0: regiondb.v1.FilePurpose
+	(*FileKey)(nil),                   // 1: regiondb.v1.FileKey
+	(*WriteChunkRequest)(nil),         // 2: regiondb.v1.WriteChunkRequest
+	(*ReadChunkRequest)(nil),          // 3: regiondb.v1.ReadChunkRequest
+	(*ReadChunkResponse)(nil),         // 4: regiondb.v1.ReadChunkResponse
+	(*CheckCopiesRequest)(nil),        // 5: regiondb.v1.CheckCopiesRequest
+	(*CheckCopiesResponse)(nil),       // 6: regiondb.v1.CheckCopiesResponse
+	(*ListCommitIntentsRequest)(nil),  // 7: regiondb.v1.ListCommitIntentsRequest
+	(*ListCommitIntentsResponse)(nil), // 8: regiondb.v1.ListCommitIntentsResponse
 }
 var file_regiondb_v1_filestore_proto_depIdxs = []int32{
 	1, // 0: regiondb.v1.WriteChunkRequest.file:type_name -> regiondb.v1.FileKey
@@ -688,7 +688,7 @@ var file_regiondb_v1_filestore_proto_depIdxs = []int32{
 	1, // 3: regiondb.v1.CheckCopiesRequest.files:type_name -> regiondb.v1.FileKey
 	1, // 4: regiondb.v1.CheckCopiesResponse.missing_files:type_name -> regiondb.v1.FileKey
 	1, // 5: regiondb.v1.CheckCopiesResponse.absent_files:type_name -> regiondb.v1.FileKey
-	1, // 6: regiondb.v1.ListHoldsResponse.files:type_name -> regiondb.v1.FileKey
+	1, // 6: regiondb.v1.ListCommitIntentsResponse.files:type_name -> regiondb.v1.FileKey
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name

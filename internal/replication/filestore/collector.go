@@ -74,14 +74,14 @@ type candidate struct {
 
 // collectGarbage deletes the copies that nobody needs. The order of its steps
 // makes it safe: a committer releases a file only after its commit has ended, so
-// the later listing includes that commit, and a hold that is recorded after
+// the later listing includes that commit, and a commit intent that is recorded after
 // the first step changes the entry's generation.
 func (s *Store) collectGarbage(ctx context.Context) error {
 	candidates := s.listCandidates()
 	if len(candidates) == 0 {
 		return nil
 	}
-	candidates = s.removeHeldCandidates(ctx, candidates)
+	candidates = s.removeCandidatesWithIntents(ctx, candidates)
 
 	listContext, cancel := context.WithTimeout(ctx, metastoreTimeout)
 	defer cancel()
@@ -109,30 +109,30 @@ func (s *Store) listCandidates() (candidates []candidate) {
 	return candidates
 }
 
-// removeHeldCandidates asks each committer once. One that does not answer keeps all its holds.
-func (s *Store) removeHeldCandidates(ctx context.Context, candidates []candidate) []candidate {
+// removeCandidatesWithIntents asks each committer once. One that does not answer keeps all its commit intents.
+func (s *Store) removeCandidatesWithIntents(ctx context.Context, candidates []candidate) []candidate {
 	type answer struct {
-		isHeld map[fileID]bool
-		err    error
+		hasIntent map[fileID]bool
+		err       error
 	}
 	answers := map[uint64]answer{}
 	return slices.DeleteFunc(candidates, func(c candidate) bool {
 		return slices.ContainsFunc(c.committers, func(committer uint64) bool {
 			a, found := answers[committer]
 			if !found {
-				a.isHeld, a.err = s.fetchHolds(ctx, committer)
+				a.hasIntent, a.err = s.fetchCommitIntents(ctx, committer)
 				answers[committer] = a
 			}
-			return a.err != nil || a.isHeld[c.id]
+			return a.err != nil || a.hasIntent[c.id]
 		})
 	})
 }
 
-// fetchHolds returns the files that an incarnation may still commit.
-func (s *Store) fetchHolds(ctx context.Context, incarnation uint64) (map[fileID]bool, error) {
+// fetchCommitIntents returns the files that an incarnation may still commit.
+func (s *Store) fetchCommitIntents(ctx context.Context, incarnation uint64) (map[fileID]bool, error) {
 	for _, server := range s.config.Membership.ListServers() {
 		if server.Incarnation == incarnation && server.Live {
-			response, err := listHolds.callWithTimeout(ctx, s, readTimeout, &pb.ListHoldsRequest{ServerId: server.Id, Incarnation: incarnation})
+			response, err := listCommitIntents.callWithTimeout(ctx, s, readTimeout, &pb.ListCommitIntentsRequest{ServerId: server.Id, Incarnation: incarnation})
 			return indexFiles(response.GetFiles()), err
 		}
 	}
@@ -146,7 +146,7 @@ func (s *Store) fetchHolds(ctx context.Context, incarnation uint64) (map[fileID]
 	return nil, err
 }
 
-// collectEntry removes the holds and uploads of a released file, and its copy
+// collectEntry removes the commit intents and uploads of a released file, and its copy
 // unless that is referenced or pinned.
 func (s *Store) collectEntry(ctx context.Context, c candidate, isReferenced bool) error {
 	if isReferenced && len(c.committers) == 0 {
@@ -166,7 +166,7 @@ func (s *Store) collectEntry(ctx context.Context, c candidate, isReferenced bool
 	err = errors.Join(err, s.removeLeftovers(e))
 	for _, committer := range e.committers {
 		if committer != e.id.incarnation {
-			err = errors.Join(err, s.disk.removeFile(e.id.formatHoldName(committer)))
+			err = errors.Join(err, s.disk.removeFile(e.id.formatIntentName(committer)))
 		}
 	}
 	s.runLocked(func() { e.committers = nil })

@@ -110,7 +110,7 @@ func TestCopyAdoptedDuringCollectionIsKept(t *testing.T) {
 	})
 }
 
-func TestHoldOfALaterOwnerSurvivesARestart(t *testing.T) {
+func TestCommitIntentOfALaterOwnerSurvivesARestart(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		region := c.addRegion(1, 2, 3)
 		region.flushFile(100, nil)

@@ -18,7 +18,7 @@ func CheckCopies(ctx context.Context, client *rpc.Client, request *pb.CheckCopie
 	return checkCopies.remote.Call(ctx, client, request)
 }
 
-// ListHolds asks the server behind client which files its incarnation may still commit.
-func ListHolds(ctx context.Context, client *rpc.Client, request *pb.ListHoldsRequest) (*pb.ListHoldsResponse, error) {
-	return listHolds.remote.Call(ctx, client, request)
+// ListCommitIntents asks the server behind client which files its incarnation may still commit.
+func ListCommitIntents(ctx context.Context, client *rpc.Client, request *pb.ListCommitIntentsRequest) (*pb.ListCommitIntentsResponse, error) {
+	return listCommitIntents.remote.Call(ctx, client, request)
 }

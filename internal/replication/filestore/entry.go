@@ -16,7 +16,7 @@ import (
 // version of the directory's format.
 const (
 	copyExtension   = "v1"
-	holdExtension   = "hold"
+	intentExtension = "hold"
 	uploadExtension = "upload"
 )
 
@@ -49,8 +49,8 @@ func (id fileID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 
 func (id fileID) formatCopyName() string { return id.String() + "." + copyExtension }
 
-func (id fileID) formatHoldName(committer uint64) string {
-	return fmt.Sprintf("%v-%d.%s", id, committer, holdExtension)
+func (id fileID) formatIntentName(committer uint64) string {
+	return fmt.Sprintf("%v-%d.%s", id, committer, intentExtension)
 }
 
 func (id fileID) formatUploadName(uploadID uint64) string {
@@ -131,7 +131,7 @@ func (s *Store) loadEntries() error {
 			if err := s.disk.removeFile(name); err != nil {
 				return err
 			}
-		case extension == holdExtension && len(numbers) == 3:
+		case extension == intentExtension && len(numbers) == 3:
 			s.addCommitterLocked(s.getEntryLocked(fileID{numbers[0], numbers[1]}), numbers[2])
 		case extension == copyExtension && len(numbers) == 2:
 			e := s.getEntryLocked(fileID{numbers[0], numbers[1]})

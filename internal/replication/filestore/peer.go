@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// Timeouts of the calls that write nothing, a hold, and a chunk.
-	readTimeout  = 2 * time.Second
-	holdTimeout  = 5 * time.Second
-	writeTimeout = 30 * time.Second
+	// Timeouts of the calls that write nothing, a commit intent, and a chunk.
+	readTimeout   = 2 * time.Second
+	intentTimeout = 5 * time.Second
+	writeTimeout  = 30 * time.Second
 	// suspicionDuration is the time for which a server is avoided after a failed call.
 	suspicionDuration = 10 * time.Second
 )

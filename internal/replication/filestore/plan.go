@@ -62,7 +62,7 @@ func isSameSet(a, b []uint64) bool {
 // executePlan makes the copies and commits the lists of the files that are
 // complete, so that one irreparable file does not hold up the others.
 func (s *Store) executePlan(ctx context.Context, p *plan) (err error) {
-	var heldIDs []fileID
+	var intentIDs []fileID
 	var changes []filePlan
 	failedIDs := map[uint64]bool{}
 	for _, f := range p.files {
@@ -70,8 +70,8 @@ func (s *Store) executePlan(ctx context.Context, p *plan) (err error) {
 		if ctx.Err() != nil || !isListed(p.region.GetManifest(), id) {
 			continue
 		}
-		heldIDs = append(heldIDs, id)
-		if copyErr := s.ensureCopies(ctx, f, p.getPurpose(), s.acquireHold(id), failedIDs); copyErr != nil {
+		intentIDs = append(intentIDs, id)
+		if copyErr := s.ensureCopies(ctx, f, p.getPurpose(), s.acquireCommitIntent(id), failedIDs); copyErr != nil {
 			err = cmp.Or(err, copyErr)
 		} else if !isSameSet(f.serverIDs, f.file.ReplicaServerIds) {
 			changes = append(changes, f)
@@ -87,8 +87,8 @@ func (s *Store) executePlan(ctx context.Context, p *plan) (err error) {
 		s.addSources(getFileID(f.file), f.serverIDs)
 	}
 	storedfile.ReleaseAfterCommit(commitErr, func() {
-		for _, id := range heldIDs {
-			s.releaseHold(id)
+		for _, id := range intentIDs {
+			s.releaseCommitIntent(id)
 		}
 	})
 	return err
@@ -122,7 +122,7 @@ func (s *Store) ensureCopies(ctx context.Context, f filePlan, purpose pb.FilePur
 			continue
 		}
 		request := &pb.CheckCopiesRequest{ServerId: targetID, Files: []*pb.FileKey{NewCopyKey(f.file)}, CommitterIncarnation: committer}
-		response, err := checkCopies.callWithTimeout(ctx, s, holdTimeout, request)
+		response, err := checkCopies.callWithTimeout(ctx, s, intentTimeout, request)
 		failedIDs[targetID] = err != nil
 		if len(response.GetMissingFiles()) > 0 {
 			err = s.copyFile(ctx, f.file, joinServerIDs(f.file.ReplicaServerIds, f.serverIDs), targetID, purpose)

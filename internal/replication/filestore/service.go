@@ -11,10 +11,10 @@ import (
 )
 
 var (
-	writeChunk  = newProcedure(rpc.MethodFileWriteChunk, (*Store).serveWriteChunk)
-	readChunk   = newProcedure(rpc.MethodFileReadChunk, (*Store).serveReadChunk)
-	checkCopies = newProcedure(rpc.MethodFileCheckCopies, (*Store).serveCheckCopies)
-	listHolds   = newProcedure(rpc.MethodFileListHolds, (*Store).serveListHolds)
+	writeChunk        = newProcedure(rpc.MethodFileWriteChunk, (*Store).serveWriteChunk)
+	readChunk         = newProcedure(rpc.MethodFileReadChunk, (*Store).serveReadChunk)
+	checkCopies       = newProcedure(rpc.MethodFileCheckCopies, (*Store).serveCheckCopies)
+	listCommitIntents = newProcedure(rpc.MethodFileListCommitIntents, (*Store).serveListCommitIntents)
 
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 )
@@ -24,7 +24,7 @@ func (s *Store) Register(server *rpc.Server) {
 	writeChunk.registerHandler(s, server)
 	readChunk.registerHandler(s, server)
 	checkCopies.registerHandler(s, server)
-	listHolds.registerHandler(s, server)
+	listCommitIntents.registerHandler(s, server)
 }
 
 func checkChunkLength(length int) error {
@@ -146,7 +146,7 @@ func (s *Store) recordCommitter(ctx context.Context, id fileID, committer uint64
 	}
 	defer s.unlockEntry(e)
 	if committer != id.incarnation && !slices.Contains(e.committers, committer) {
-		if err := s.disk.writeFile(id.formatHoldName(committer), nil, 0); err != nil {
+		if err := s.disk.writeFile(id.formatIntentName(committer), nil, 0); err != nil {
 			return err
 		}
 	}
@@ -154,14 +154,14 @@ func (s *Store) recordCommitter(ctx context.Context, id fileID, committer uint64
 	return nil
 }
 
-func (s *Store) serveListHolds(_ context.Context, request *pb.ListHoldsRequest) (*pb.ListHoldsResponse, error) {
+func (s *Store) serveListCommitIntents(_ context.Context, request *pb.ListCommitIntentsRequest) (*pb.ListCommitIntentsResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if request.Incarnation != s.incarnation {
-		return nil, rpc.Errorf(rpc.CodeConflict, "list holds: incarnation=%d, expected %d", request.Incarnation, s.incarnation)
+		return nil, rpc.Errorf(rpc.CodeConflict, "list commit intents: incarnation=%d, expected %d", request.Incarnation, s.incarnation)
 	}
-	response := &pb.ListHoldsResponse{}
-	for id := range s.holdCounts {
+	response := &pb.ListCommitIntentsResponse{}
+	for id := range s.intentCounts {
 		response.Files = append(response.Files, id.encodeKey())
 	}
 	return response, nil

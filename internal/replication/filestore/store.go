@@ -86,7 +86,7 @@ type Store struct {
 	incarnation    uint64
 	lastFileNumber uint64
 	lastGeneration uint64
-	holdCounts     map[fileID]int // files that this process may still commit
+	intentCounts   map[fileID]int // files that this process may still commit
 	entries        map[fileID]*entry
 	references     []*pb.StoredFile // of the last collection
 }
@@ -101,7 +101,7 @@ func Open(config Config) (*Store, error) {
 		roundTripPool: rpc.NewPool(config.Network),
 		space:         spaceMonitor{stateChanges: make(chan struct{}, 1)},
 		suspectFiles:  make(chan *pb.StoredFile, 64),
-		holdCounts:    map[fileID]int{},
+		intentCounts:  map[fileID]int{},
 		entries:       map[fileID]*entry{},
 		suspects:      suspects.NewTable[processKey](suspicionDuration),
 	}
@@ -160,19 +160,19 @@ func (s *Store) startGoroutine(task func()) {
 	}
 }
 
-// acquireHold announces that the returned incarnation may commit copies of id.
-func (s *Store) acquireHold(id fileID) (incarnation uint64) {
+// acquireCommitIntent announces that the returned incarnation may commit copies of id.
+func (s *Store) acquireCommitIntent(id fileID) (incarnation uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.holdCounts[id]++
+	s.intentCounts[id]++
 	return s.incarnation
 }
 
-func (s *Store) releaseHold(id fileID) {
+func (s *Store) releaseCommitIntent(id fileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.holdCounts[id]--
-	if s.holdCounts[id] == 0 {
-		delete(s.holdCounts, id)
+	s.intentCounts[id]--
+	if s.intentCounts[id] == 0 {
+		delete(s.intentCounts, id)
 	}
 }

@@ -76,7 +76,7 @@ func (s *Store) CreateFile(ctx context.Context, replicaServerIDs []uint64, purpo
 	if w.id.incarnation == 0 {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "create file: server %d has no incarnation", s.config.ServerID)
 	}
-	s.acquireHold(w.id)
+	s.acquireCommitIntent(w.id)
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	return w, nil
 }
@@ -262,7 +262,7 @@ func (w *writer) copyToSubstitute(file *pb.StoredFile, serverID uint64) error {
 // Release implements storedfile.Writer.
 func (w *writer) Release() {
 	w.cancel()
-	w.store.releaseHold(w.id)
+	w.store.releaseCommitIntent(w.id)
 	if !w.isFinished && w.chunkDone != nil {
 		w.store.startGoroutine(w.abortCopies)
 	}

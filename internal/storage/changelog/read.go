@@ -128,7 +128,7 @@ func (r *pageRead) readEntries() error {
 	if r.lastTime == watermark {
 		r.page.Status = change.StatusCurrent
 		if r.view.HasUndecidedTail {
-			r.page.Status = change.StatusHeld
+			r.page.Status = change.StatusUndecided
 		}
 	}
 	return nil

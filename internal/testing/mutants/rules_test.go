@@ -322,13 +322,13 @@ var mutants = []mutant{
 		"replication/filestore", ".",
 	},
 	{
-		"a held copy is not collected",
-		"replication/filestore/collector.go", "a.err != nil || a.isHeld[c.id]", "a.err != nil",
+		"a copy with a commit intent is not collected",
+		"replication/filestore/collector.go", "a.err != nil || a.hasIntent[c.id]", "a.err != nil",
 		"replication/filestore", ".",
 	},
 	{
-		"an unreachable committer keeps its holds",
-		"replication/filestore/collector.go", "a.err != nil || a.isHeld[c.id]", "a.isHeld[c.id]",
+		"an unreachable committer keeps its commit intents",
+		"replication/filestore/collector.go", "a.err != nil || a.hasIntent[c.id]", "a.hasIntent[c.id]",
 		"replication/filestore", ".",
 	},
 	{
