@@ -25,8 +25,11 @@ type AggregateOptions struct {
 	// prefix, which must be a Unix time of 10, 13, 16 or 19 digits. A group's Prefix is then
 	// the key up to that time.
 	GroupPeriod string
-	// TimeZone is the IANA zone of GroupPeriod's calendar. The default is UTC.
+	// TimeZone is the zone of GroupPeriod's calendar, such as "Europe/Berlin" or "UTC+1". The default is UTC.
 	TimeZone string
+	// IntervalEnd says that each time is the end of an interval, so that the reading of midnight counts
+	// in the day before it. Servers of release 0.5.0 refuse it, and a fixed offset as TimeZone.
+	IntervalEnd bool
 	// Int64 reads values as 8-byte big-endian integers, such as those of
 	// [Mutation.Increment], instead of decimal text such as "-12.5" or "1e-3".
 	Int64 bool
@@ -66,6 +69,7 @@ func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOpti
 		table: t,
 		query: aggregate.Query{
 			Encoding: aggregate.EncodingDecimal, PrefixLength: options.GroupPrefixLength, Period: aggregate.Period(options.GroupPeriod), TimeZone: options.TimeZone,
+			IsIntervalEnd: options.IntervalEnd,
 		},
 		selection: Selection{Columns: []Column{{Family: []byte(options.Family), Qualifier: []byte(options.Qualifier)}}, MaxVersions: 1},
 	}

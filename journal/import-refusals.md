@@ -34,3 +34,19 @@ Versions and expiry are counted in the pass that finds conflicting lines, becaus
 ## Zones
 
 An offset in a column's name is compared with the zone whenever the zone's offset changes, so `Time (UTC-5)` under `America/New_York` is refused in July. A plain `time_utc` still needs no flag. The rules for conversions such as `cet_to_utc` are gone, since any other name needs `--time-zone`; `TestZoneIsNeitherGuessedNorContradicted` replaces the tests of W52, W64, W66, W81 and B92.
+
+## Ends of intervals
+
+| Option | Result |
+| --- | --- |
+| Store the interval's start | It needs the interval's length, and the keys would differ from those that a head-end writes |
+| Read each time in the offset of the moment before it | It refuses the meters that write the change as `03:00` in March and repeat `02:00` in October |
+| Accept both offsets at the change, and let the series decide | Chosen. The edge of the repeated hour that is listed twice shows the meter's convention |
+
+A property test writes both conventions in three zones, in both orders and with gaps, and requires the true time or a refusal. `aggregate --interval-end` counts a time on a boundary in the earlier period. It is sent as another period name, which a server of 0.5.0 refuses, as it does a fixed offset.
+
+## Patterns and templates
+
+`--time-format` was translated to a Go layout, which has fixed widths, distinguishes `pm` from `PM`, and cannot hold a literal digit. Generating several layouts would have fixed only the first two, so `strptime.go` scans the text itself. Unlike strptime, it requires full widths between adjacent numbers, because `2024111` has two readings, and four digits for `%Y`.
+
+The first grammar of quoted names in a key template let a plain name begin with a quotation mark. The fuzzer found in 0.2 s that `{"+0+"}` could then be split at the `+`.

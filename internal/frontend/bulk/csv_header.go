@@ -131,7 +131,7 @@ func hasSeveralCells(sample []byte, line int) bool {
 // if their key has an integer or a time, or if they have several numbers.
 func (h *csvHeader) checkTitlesAreNoRows(mapper *recordMapper) error {
 	mapper = mapper.cloneMapper(func(string) {})
-	isKeyTyped, numberCount := slices.ContainsFunc(mapper.template, func(part keyPart) bool { return part.width > 0 }), 0
+	isKeyTyped, numberCount := slices.ContainsFunc(mapper.template, func(part keyPart) bool { return part.Width > 0 }), 0
 	for _, title := range h.titles {
 		if len(title) != len(h.names) {
 			continue

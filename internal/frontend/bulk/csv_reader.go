@@ -122,6 +122,8 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 			continue
 		} else if label != "" && r.options.OnTotals != PolicyImport {
 			err = fmt.Errorf("begins with %q, so it may hold totals; pass --on-totals %s, or --on-totals %s if it is a row", label, PolicySkip, PolicyImport)
+		} else if err != nil && r.header.line > 0 && r.line == r.header.line+1 && !strings.ContainsAny(strings.Join(record, ""), "0123456789") {
+			err = fmt.Errorf("%w; if the line has units or continues the header, remove it, or pass --skip-bad-lines", err)
 		}
 		if err != nil {
 			return result, r.line, &lineError{r.line, err}

@@ -56,9 +56,11 @@ type ImportOptions struct {
 	// AmbiguousTime is AmbiguousTimeEarlier or AmbiguousTimeLater. It applies to a repeated local
 	// time that the order of the lines does not decide, which is otherwise an error.
 	AmbiguousTime string
+	// IsIntervalEnd also reads a local time in the UTC offset that ends at it, as meters write the end of an interval.
+	IsIntervalEnd bool
 	// DateOrder is "dmy" or "mdy". If it is empty, an ambiguous date is an error.
 	DateOrder string
-	// TimeFormat is "unix", "unixms" or a strftime pattern. By default it is detected.
+	// TimeFormat is "unix", "unixms" or a strptime pattern. By default it is detected.
 	TimeFormat string
 	// Timestamp is the time of the cells that have none. The default is the server's.
 	Timestamp string

@@ -143,6 +143,8 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 	for _, testCase := range []struct{ template, input, expectedMessage string }{
 		{meterKey, header + "1,01/02/2024,5", `line 2: time "01/02/2024" may have the day or the month first`},
 		{meterKey, header + "1,2024-02-30,5", `line 2: time "2024-02-30" is not a valid date`},
+		{meterKey, header + ",,kWh", "if the line has units"},
+		{meterKey, header + "1,45366.5,5", "serial number of days"},
 		{meterKey, header + "1,45366,5", "line 2: time \"45366\" is neither Unix seconds"},
 		{meterKey, header + "1,1969-01-01,5", "before 1970"},
 		{meterKey, header + "1,2024-01-01 00:00:00.5,5", "more precise"},

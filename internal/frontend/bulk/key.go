@@ -3,7 +3,6 @@ package bulk
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,59 +10,39 @@ import (
 	"unicode"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
+	"github.com/kobalt-grid/regiondb/internal/protocol/keytemplate"
 )
 
-const maxPaddedWidth = 64
-
-var placeholderPattern = regexp.MustCompile(`\{([^{}]+?)(?::([^{}:]*))?\}`)
-
-// keyPart is literal text, followed by the formatted value of some columns.
-type keyPart struct {
-	literal string
-	// columns are joined by a space. A part without columns is only the literal.
-	columns []string
-	// width is the number of digits of an integer or a time, and 0 for text.
-	width int
-	// timeUnit is 0 unless the value is a time.
-	timeUnit time.Duration
-}
+// keyPart adds to a part of a template the conversion of a record's fields.
+type keyPart keytemplate.Part
 
 // keyTemplate builds row keys such as {meter_id:10}#{time:unix}.
 type keyTemplate []keyPart
 
-func parseKeyTemplate(text string) (keyTemplate, error) {
-	if !strings.ContainsAny(text, "{}") {
-		text = "{" + text + "}"
+func parseKeyTemplate(text string) (template keyTemplate, _ error) {
+	parts, err := keytemplate.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("--key %q %w", text, err)
 	}
-	literals := placeholderPattern.Split(text, -1)
-	if strings.ContainsAny(strings.Join(literals, ""), "{}") {
-		return nil, fmt.Errorf("--key %q has an unmatched brace or an empty placeholder", text)
+	for _, part := range parts {
+		template = append(template, keyPart(part))
 	}
-	var template keyTemplate
-	for index, match := range placeholderPattern.FindAllStringSubmatch(text, -1) {
-		part := keyPart{literal: literals[index], columns: strings.Split(match[1], "+")}
-		switch format := match[2]; format {
-		case "":
-		case timeparse.UnixSeconds:
-			part.width, part.timeUnit = 10, time.Second
-		case timeparse.UnixMilliseconds:
-			part.width, part.timeUnit = 13, time.Millisecond
-		default:
-			part.width, _ = strconv.Atoi(format)
-			if part.width < 1 || part.width > maxPaddedWidth {
-				return nil, fmt.Errorf("--key has the format %q in %s, expected a width of 1 to %d, unix or unixms", format, match[0], maxPaddedWidth)
-			}
-		}
-		template = append(template, part)
+	return template, nil
+}
+
+// joinColumns returns a copy of t in which a + that is part of one of names separates no columns.
+func (t keyTemplate) joinColumns(names []string) (joined keyTemplate) {
+	for _, part := range t {
+		joined = append(joined, keyPart(keytemplate.Part(part).JoinColumns(func(name string) bool { return findColumn(names, name) >= 0 })))
 	}
-	return append(template, keyPart{literal: literals[len(literals)-1]}), nil
+	return joined
 }
 
 // findColumns returns the index in names of each column of the template, in order.
 func (t keyTemplate) findColumns(names []string) ([]int, error) {
 	var indexes []int
 	for _, part := range t {
-		for _, column := range part.columns {
+		for _, column := range part.Columns {
 			index := findColumn(names, column)
 			if index < 0 {
 				return nil, fmt.Errorf("column %q is not among %s", column, formatNames(names))
@@ -75,12 +54,12 @@ func (t keyTemplate) findColumns(names []string) ([]int, error) {
 }
 
 func (t keyTemplate) hasColumn(name string) bool {
-	return slices.ContainsFunc(t, func(part keyPart) bool { return findColumn(part.columns, name) >= 0 })
+	return slices.ContainsFunc(t, func(part keyPart) bool { return findColumn(part.Columns, name) >= 0 })
 }
 
 func (t keyTemplate) hasIntegerColumn(name string) bool {
 	return slices.ContainsFunc(t, func(part keyPart) bool {
-		return part.width > 0 && part.timeUnit == 0 && findColumn(part.columns, name) >= 0
+		return part.Width > 0 && part.TimeUnit == 0 && findColumn(part.Columns, name) >= 0
 	})
 }
 
@@ -137,9 +116,9 @@ func (t keyTemplate) readValues(values []partValue, fields []field, indexes []in
 	for partIndex := range t {
 		part, value := &t[partIndex], &values[partIndex]
 		var text string
-		for columnIndex, column := range part.columns {
+		for columnIndex, column := range part.Columns {
 			fieldText := fields[indexes[columnIndex]].text
-			if part.width > 0 || part.timeUnit > 0 {
+			if part.Width > 0 || part.TimeUnit > 0 {
 				fieldText = strings.TrimSpace(fieldText)
 			}
 			if fieldText == "" {
@@ -150,7 +129,7 @@ func (t keyTemplate) readValues(values []partValue, fields []field, indexes []in
 			}
 			text = fieldText
 		}
-		indexes = indexes[len(part.columns):]
+		indexes = indexes[len(part.Columns):]
 		if text == value.text {
 			continue
 		}
@@ -164,13 +143,13 @@ func (t keyTemplate) readValues(values []partValue, fields []field, indexes []in
 
 func (p *keyPart) parseValue(value *partValue, text string, times *timeparse.Parser) (err error) {
 	value.text = text
-	if p.timeUnit == 0 {
+	if p.TimeUnit == 0 {
 		value.formatted, err = p.appendValue(value.formatted[:0], text)
 	} else {
 		value.time, err = p.parseTime(text, times)
 	}
 	if zone := value.time.Zone; err == nil && zone.IsImplied && zone != value.checkedZone {
-		if err = times.CheckImpliedZone(strings.Join(p.columns, "+"), zone); err == nil {
+		if err = times.CheckImpliedZone(strings.Join(p.Columns, "+"), zone); err == nil {
 			value.checkedZone = zone
 		}
 	}
@@ -178,7 +157,7 @@ func (p *keyPart) parseValue(value *partValue, text string, times *timeparse.Par
 }
 
 func (p *keyPart) wrapError(text string, err error) error {
-	return fmt.Errorf("%s %.64q %w", strings.Join(p.columns, "+"), text, err)
+	return fmt.Errorf("%s %.64q %w", strings.Join(p.Columns, "+"), text, err)
 }
 
 func (p *keyPart) parseTime(text string, times *timeparse.Parser) (timeparse.Result, error) {
@@ -187,8 +166,8 @@ func (p *keyPart) parseTime(text string, times *timeparse.Parser) (timeparse.Res
 	case err != nil:
 	case parsed.Earlier.Unix() < 0:
 		err = errors.New("is before 1970")
-	case parsed.Earlier.Nanosecond()%int(p.timeUnit) != 0: // Truncation could give two rows one key.
-		err = fmt.Errorf("is more precise than the unit of %v", p.timeUnit)
+	case parsed.Earlier.Nanosecond()%int(p.TimeUnit) != 0: // Truncation could give two rows one key.
+		err = fmt.Errorf("is more precise than the unit of %v", p.TimeUnit)
 	}
 	return parsed, err
 }
@@ -197,14 +176,14 @@ func (p *keyPart) parseTime(text string, times *timeparse.Parser) (timeparse.Res
 func (t keyTemplate) appendKey(key []byte, values []partValue, isLater bool) (_ []byte, err error) {
 	for index := range t {
 		part := &t[index]
-		key = append(key, part.literal...)
-		if part.timeUnit == 0 {
+		key = append(key, part.Literal...)
+		if part.TimeUnit == 0 {
 			key = append(key, values[index].formatted...)
 			continue
 		}
-		unitCount := values[index].getInstant(isLater).UnixMilli() / part.timeUnit.Milliseconds()
+		unitCount := values[index].getInstant(isLater).UnixMilli() / part.TimeUnit.Milliseconds()
 		start := len(key)
-		if key = strconv.AppendInt(key, unitCount, 10); len(key)-start == part.width {
+		if key = strconv.AppendInt(key, unitCount, 10); len(key)-start == part.Width {
 			continue
 		}
 		key, err = part.appendValue(key[:start], string(key[start:]))
@@ -216,7 +195,7 @@ func (t keyTemplate) appendKey(key []byte, values []partValue, isLater bool) (_ 
 }
 
 func (p *keyPart) appendValue(key []byte, text string) ([]byte, error) {
-	if p.width == 0 {
+	if p.Width == 0 {
 		return append(key, text...), nil
 	}
 	digitCount := timeparse.CountLeadingDigits(text)
@@ -224,10 +203,10 @@ func (p *keyPart) appendValue(key []byte, text string) ([]byte, error) {
 		return nil, errors.New("is not a non-negative integer in plain digits")
 	}
 	digits := strings.TrimLeft(text[:digitCount], "0")
-	if len(digits) > p.width {
-		return nil, fmt.Errorf("needs %d digits, but the key has %d", len(digits), p.width)
+	if len(digits) > p.Width {
+		return nil, fmt.Errorf("needs %d digits, but the key has %d", len(digits), p.Width)
 	}
-	for range p.width - len(digits) {
+	for range p.Width - len(digits) {
 		key = append(key, '0')
 	}
 	return append(key, digits...), nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
+	"github.com/kobalt-grid/regiondb/internal/protocol/keytemplate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -36,6 +37,7 @@ type recordMapper struct {
 	nullTexts         []string
 	hasWarnedOfNull   bool
 	ambiguousTime     string
+	isIntervalEnd     bool
 	partitionColumns  []partitionColumn
 
 	// names are those of a record. The fields of partitionFields follow a record's own in all indexes.
@@ -59,7 +61,7 @@ type recordMapper struct {
 func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *recordMapper, err error) {
 	mapper = &recordMapper{
 		defaultFamily: options.Family, reportWarning: options.ReportWarning, nullTexts: options.NullTexts,
-		ambiguousTime: options.AmbiguousTime, partitionColumns: options.partitionColumns,
+		ambiguousTime: options.AmbiguousTime, isIntervalEnd: options.IsIntervalEnd, partitionColumns: options.partitionColumns,
 	}
 	for _, family := range info.Families {
 		mapper.families = append(mapper.families, family.Name)
@@ -79,13 +81,13 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 		}
 	}
 	if options.TimestampColumn != "" {
-		mapper.timestampTemplate = keyTemplate{{columns: strings.Split(options.TimestampColumn, "+"), timeUnit: time.Microsecond}}
+		mapper.timestampTemplate = keyTemplate{{Columns: keytemplate.ParseColumns(options.TimestampColumn), TimeUnit: time.Microsecond}}
 	}
 	mapper.timestamp, err = parseTimestampOption(options)
 	if err != nil {
 		return nil, err
 	}
-	mapper.times, err = newTimeParser(options, options.TimeFormat)
+	mapper.times, err = newTimeParser(options, options.TimeFormat, options.IsIntervalEnd)
 	return mapper, err
 }
 
@@ -97,9 +99,9 @@ func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
 	return &cloned
 }
 
-func newTimeParser(options *ImportOptions, format string) (*timeparse.Parser, error) {
+func newTimeParser(options *ImportOptions, format string, isIntervalEnd bool) (*timeparse.Parser, error) {
 	return timeparse.NewParser(timeparse.Options{
-		Format: format, TimeZone: options.TimeZone, ShouldForceTimeZone: options.ShouldForceTimeZone, DateOrder: options.DateOrder,
+		Format: format, TimeZone: options.TimeZone, ShouldForceTimeZone: options.ShouldForceTimeZone, DateOrder: options.DateOrder, IsIntervalEnd: isIntervalEnd,
 	})
 }
 
@@ -110,11 +112,11 @@ func parseTimestampOption(options *ImportOptions) (int64, error) {
 	if options.TimestampColumn != "" {
 		return 0, errors.New("expected only one of --timestamp and --timestamp-column")
 	}
-	times, err := newTimeParser(options, "")
+	times, err := newTimeParser(options, "", false)
 	if err != nil {
 		return 0, err
 	}
-	part := keyPart{columns: []string{"--timestamp"}, timeUnit: time.Microsecond}
+	part := keyPart{Columns: []string{"--timestamp"}, TimeUnit: time.Microsecond}
 	var parsed partValue
 	err = part.parseValue(&parsed, options.Timestamp, times)
 	if err == nil && parsed.time.IsRepeated() && options.AmbiguousTime == "" {
@@ -168,10 +170,10 @@ func (m *recordMapper) checkKeyColumns(recordNames []string) error {
 	if m.template == nil && findDefaultKeyColumn(names) < 0 {
 		return fmt.Errorf("no column of %s is named key, row_key or id; pass --key with the key's columns, and --columns if the input has no header", formatNames(names))
 	}
-	if _, err := m.template.findColumns(names); err != nil {
+	if _, err := m.template.joinColumns(names).findColumns(names); err != nil {
 		return fmt.Errorf("key %w", err)
 	}
-	if _, err := m.timestampTemplate.findColumns(names); err != nil {
+	if _, err := m.timestampTemplate.joinColumns(names).findColumns(names); err != nil {
 		return fmt.Errorf("timestamp %w", err)
 	}
 	return nil
@@ -185,8 +187,9 @@ func (m *recordMapper) setNames(recordNames []string) (err error) {
 	}
 	names := m.addPartitionColumns(recordNames)
 	if m.template == nil {
-		m.template = keyTemplate{{columns: []string{names[findDefaultKeyColumn(names)]}}}
+		m.template = keyTemplate{{Columns: []string{names[findDefaultKeyColumn(names)]}}}
 	}
+	m.template, m.timestampTemplate = m.template.joinColumns(names), m.timestampTemplate.joinColumns(names)
 	m.keyIndexes, _ = m.template.findColumns(names) // checkKeyColumns has returned their errors.
 	m.timestampIndexes, _ = m.timestampTemplate.findColumns(names)
 	m.partValues = make([]partValue, len(m.template)+len(m.timestampTemplate))
@@ -357,8 +360,12 @@ func (m *recordMapper) describeTransition(first *partValue) error {
 	}
 	line := &m.transition
 	line.series, line.wallClock, line.phase = binary.AppendVarint(line.series[:0], transition.Unix()), first.time.WallClock.UnixMicro(), phase
+	line.edge = 0
+	if m.isIntervalEnd && line.isRepeated() {
+		line.edge = first.time.Earlier.Compare(transition) + first.time.Later.Compare(transition)
+	}
 	for index := range m.template {
-		if m.template[index].timeUnit == 0 {
+		if m.template[index].TimeUnit == 0 {
 			line.series = row.AppendBytes(line.series, []byte(m.partValues[index].text))
 		}
 	}

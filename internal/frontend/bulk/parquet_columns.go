@@ -123,15 +123,20 @@ func openWidenedFile(file *parquet.File, copied *os.File) (*parquet.File, error)
 			}
 		}
 	}
-	footer, err := thrift.Marshal(new(thrift.CompactProtocol), &metadata)
+	return openWithFooter(copied, file.Size(), suffix, &metadata)
+}
+
+// openWithFooter writes suffix and a footer of metadata at offset in copied, and opens the result.
+func openWithFooter(copied *os.File, offset int64, suffix []byte, metadata *format.FileMetaData) (*parquet.File, error) {
+	footer, err := thrift.Marshal(new(thrift.CompactProtocol), metadata)
 	if err != nil {
 		return nil, err
 	}
 	footer = append(binary.LittleEndian.AppendUint32(append(suffix, footer...), uint32(len(footer))), "PAR1"...)
-	if _, err := copied.WriteAt(footer, file.Size()); err != nil {
+	if _, err := copied.WriteAt(footer, offset); err != nil {
 		return nil, err
 	}
-	return openParquetFile(copied, file.Size()+int64(len(footer)))
+	return openParquetFile(copied, offset+int64(len(footer)))
 }
 
 // checkColumnChunks names a feature that the library cannot read, which would otherwise

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
@@ -65,4 +66,57 @@ func appendUnpaddedPages(suffix []byte, file *parquet.File, chunk *format.Column
 	})
 	chunk.DictionaryPageOffset, chunk.DataPageOffset, chunk.TotalCompressedSize = 0, file.Size()+int64(start), int64(len(suffix)-start)
 	return suffix, err
+}
+
+// isEmptyButCompressed reports whether p has only nulls, and declares its zero bytes of values as compressed, as Spark does.
+func (p *parquetPage) isEmptyButCompressed() bool {
+	header := &p.header.DataPageHeaderV2.V
+	levelBytes := header.DefinitionLevelsByteLength + header.RepetitionLevelsByteLength
+	return p.header.Type == format.DataPageV2 && p.header.CompressedPageSize == levelBytes && (header.IsCompressed.V || !header.IsCompressed.Valid)
+}
+
+// repairEmptyPages returns file, or a replacement in which such pages are declared uncompressed, because the
+// library would decompress zero bytes. It appends their column chunks and a footer to copied, the content of file.
+func repairEmptyPages(file *parquet.File, copied *os.File) (*parquet.File, error) {
+	metadata, endOffset := file.Metadata(), file.Size()
+	for _, group := range metadata.RowGroups {
+		for index := range group.Columns {
+			chunk, needsRepair := &group.Columns[index].MetaData, false
+			err := visitPages(copied, chunk, func(page *parquetPage) error {
+				needsRepair = needsRepair || (chunk.Codec != format.Uncompressed && page.isEmptyButCompressed())
+				return nil
+			})
+			if err == nil && needsRepair {
+				err = copyRepairedChunk(copied, endOffset, chunk)
+				endOffset += chunk.TotalCompressedSize
+			}
+			if err != nil {
+				return nil, fmt.Errorf("column %.64s: %w", chunk.PathInSchema, err)
+			}
+		}
+	}
+	if endOffset == file.Size() {
+		return file, nil
+	}
+	return openWithFooter(copied, endOffset, nil, metadata)
+}
+
+// copyRepairedChunk writes the pages of chunk at offset in copied, and points chunk at them.
+func copyRepairedChunk(copied *os.File, offset int64, chunk *format.ColumnMetaData) error {
+	original, output := *chunk, io.NewOffsetWriter(copied, offset)
+	chunk.DictionaryPageOffset, chunk.DataPageOffset, chunk.TotalCompressedSize = 0, offset, 0
+	return visitPages(copied, &original, func(page *parquetPage) error {
+		if page.isEmptyButCompressed() {
+			page.header.DataPageHeaderV2.V.IsCompressed = thrift.Null[bool]{Valid: true}
+		}
+		header, err := thrift.Marshal(new(thrift.CompactProtocol), &page.header)
+		if err != nil {
+			return err
+		}
+		pageBytes, err := io.Copy(output, io.MultiReader(bytes.NewReader(header), io.NewSectionReader(copied, page.dataOffset, int64(page.header.CompressedPageSize))))
+		if chunk.TotalCompressedSize += pageBytes; page.header.Type == format.DictionaryPage {
+			chunk.DictionaryPageOffset, chunk.DataPageOffset = offset, offset+pageBytes
+		}
+		return err
+	})
 }

@@ -71,6 +71,9 @@ func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) err
 		if schemaErr = source.readSchema(!options.hasKeyOrTimestampColumn()); schemaErr != nil {
 			return nil
 		}
+		if source.file, err = repairEmptyPages(source.file, copied); err != nil {
+			return err
+		}
 		source.widened, err = openWidenedFile(source.file, copied)
 		return cmp.Or(err, checkPageHeaders(copied, source.file.Metadata()))
 	})

@@ -29,6 +29,8 @@ type transitionLine struct {
 	wallClock int64
 	// phase is -1 before the repeated interval, 0 in it and 1 after it.
 	phase int
+	// edge is -1 or 1 for the end of an interval at the first or the last time of the repeated interval, and otherwise 0.
+	edge int
 	// laterRow is, in phase 0, the row if the line is the second occurrence of its time.
 	laterRow client.Row
 }
@@ -37,8 +39,8 @@ func (l *transitionLine) isRepeated() bool { return len(l.series) > 0 && l.phase
 
 // seriesLine is a transitionLine as the spool returns it.
 type seriesLine struct {
-	origin           spool.Origin
-	wallClock, phase int64
+	origin                 spool.Origin
+	wallClock, phase, edge int64
 	// records holds, in phase 0, the records of the first and the second occurrence.
 	records []byte
 	// occurrence is AmbiguousTimeEarlier or AmbiguousTimeLater once the order has decided it.
@@ -57,6 +59,7 @@ type repeatedHourResolver struct {
 func (r *repeatedHourResolver) addLine(line *transitionLine, earlierRow client.Row, from spool.Origin) error {
 	r.record = row.AppendBytes(r.record[:0], line.series)
 	r.record = binary.AppendUvarint(binary.AppendUvarint(r.record, uint64(line.wallClock)), uint64(line.phase+1))
+	r.record = binary.AppendUvarint(r.record, uint64(line.edge+1))
 	if line.isRepeated() {
 		r.record = spool.AppendRecord(spool.AppendRecord(r.record, earlierRow.Key, earlierRow.Cells), line.laterRow.Key, line.laterRow.Cells)
 	}
@@ -75,9 +78,9 @@ func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, spool.Ori
 			}
 			series, lines = append(series[:0], next...), lines[:0]
 		}
-		wallClock, phase := int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())-1
+		wallClock, phase, edge := int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())-1, int64(decoder.ReadUvarint())-1
 		records, err := decoder.GetRest("spooled line")
-		lines = append(lines, seriesLine{origin: from, wallClock: wallClock, phase: phase, records: bytes.Clone(records)})
+		lines = append(lines, seriesLine{origin: from, wallClock: wallClock, phase: phase, edge: edge, records: bytes.Clone(records)})
 		return err
 	})
 	if err != nil {
@@ -87,14 +90,18 @@ func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, spool.Ori
 }
 
 func (r *repeatedHourResolver) resolveSeries(lines []seriesLine, acceptRow func(client.Row, spool.Origin) error, rejectLine func(error) error) error {
+	excludeSingleEdge(lines)
 	if !decideByRestart(lines) {
 		decideByPairs(lines)
 	}
 	var decoded client.Row
 	for index := range lines {
 		line := &lines[index]
-		if line.phase != 0 {
+		if len(line.records) == 0 {
 			continue
+		}
+		if line.phase != 0 {
+			line.occurrence = selectOccurrence(line.phase > 0)
 		}
 		laterRecord, err := spool.DecodeRecord(line.records, &decoded)
 		occurrence := cmp.Or(line.occurrence, r.ambiguousTime)
@@ -107,7 +114,8 @@ func (r *repeatedHourResolver) resolveSeries(lines []seriesLine, acceptRow func(
 			err = acceptRow(decoded, line.origin)
 		default:
 			err = rejectLine(&lineError{line.origin.GetLine(), fmt.Errorf(
-				"local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; %s",
+				"local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; "+
+					"pass --interval-end if times are the ends of intervals, or else %s",
 				time.UnixMicro(line.wallClock).UTC().Format(time.DateTime), ambiguousTimeAdvice)})
 		}
 		if err != nil {
@@ -115,6 +123,21 @@ func (r *repeatedHourResolver) resolveSeries(lines []seriesLine, acceptRow func(
 		}
 	}
 	return nil
+}
+
+// excludeSingleEdge finds which edge of the repeated interval a series of interval ends repeats. Some
+// meters write the instant of the transition as 02:00, in the new offset, and others as 03:00, in the old one.
+// If only one edge is listed twice, the other is outside the repeated interval.
+func excludeSingleEdge(lines []seriesLine) {
+	lineCounts := map[int64]int{}
+	for _, line := range lines {
+		lineCounts[line.edge]++
+	}
+	for index := range lines {
+		if line := &lines[index]; line.edge != 0 && lineCounts[line.edge] == 1 && lineCounts[-line.edge] == 2 {
+			line.phase = line.edge
+		}
+	}
 }
 
 func selectOccurrence(isLater bool) string {

@@ -55,7 +55,7 @@ func TestTimeSpellings(t *testing.T) {
 		{"2024-01-15 02:00 CEST", "", "Europe/Berlin does not use"},
 		{"2024-03-15T14:30:00+02:00[Europe/Berlin]", "", "has an offset that"},
 		{"2024023014", "%Y%m%d%H", "is not a valid time of --time-format"},
-		{"2024031514", "yyyyMMddHH", "strftime pattern"},
+		{"2024031514", "yyyyMMddHH", "strptime pattern"},
 	} {
 		rows, _, err := parseInput("t,x\n"+testCase.text+",1", ImportOptions{KeyTemplate: "{t:unix}", TimeZone: "Europe/Berlin", TimeFormat: testCase.format})
 		if timeparse.CountLeadingDigits(testCase.expected) == 0 {

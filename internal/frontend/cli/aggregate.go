@@ -57,7 +57,8 @@ func newAggregateCommand() *cobra.Command {
 	columnNames := flags.StringArray("column", nil, "the column `FAMILY:QUALIFIER`; rows without it are omitted")
 	flags.IntVar(&options.GroupPrefixLength, "group-by-prefix", 0, "group the rows by the first `LENGTH` bytes of their keys (default one group)")
 	flags.StringVar(&options.GroupPeriod, "group-by-time", "", "also group by the `PERIOD` of the Unix time after the prefix: hour, day or month")
-	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of the periods, such as Europe/Berlin (default UTC)")
+	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of the periods, such as Europe/Berlin or UTC+1 (default UTC)")
+	flags.BoolVar(&options.IntervalEnd, "interval-end", false, "each time is the end of an interval, so midnight counts in the day before it")
 	flags.BoolVar(&options.Int64, "int64", false, "values are 8-byte big-endian integers (default decimal text)")
 	isCSV := flags.Bool("csv", false, "print CSV")
 	command.MarkFlagsMutuallyExclusive("csv", "json")
@@ -76,11 +77,12 @@ func newAggregateCommand() *cobra.Command {
 		options.Family, options.Qualifier = string(column.Family), string(column.Qualifier)
 		table := run.client.Table(arguments[0])
 		if options.GroupPeriod != "" && !flags.Changed("group-by-prefix") {
-			if err := checkTimeIsUnambiguous(run.ctx, table, keys, column); err != nil {
+			var err error
+			if options.GroupPrefixLength, err = findPrefixBeforeTime(run.ctx, table, keys, column); err != nil {
 				return err
 			}
 		}
-		groups := table.Aggregate(run.ctx, keys, options)
+		groups := trimSeparators(table.Aggregate(run.ctx, keys, options), options.GroupPrefixLength)
 		switch {
 		case *isJSON:
 			return printGroupsAsJSON(run.printer, groups)

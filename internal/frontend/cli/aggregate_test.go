@@ -55,7 +55,12 @@ func checkAggregateByTime(t *testing.T) {
 	require.Contains(t, requireSuccess(t, "get hours 0000000042#1710513000 --json"), `"timestamp":17,`)
 	requireSuccess(t, "put hours 1710513000#0000000042 m:x=3")
 	const daily = "aggregate hours --column m:x --group-by-time day --csv --prefix "
-	requireFailure(t, daily+"0000000042#", "pass --group-by-prefix 11 for 1710513000")
+	require.Contains(t, requireSuccess(t, daily+"0000000042#"), "\n0000000042,2024-03-15T00:00:00Z,1,2,")
+	requireSuccess(t, "put hours 0900000042#1710460800 m:x=4")
+	requireFailure(t, daily+"0900000042#", "pass --group-by-prefix 11 for 1710460800")
+	require.Contains(t, requireSuccess(t, daily+"09 --group-by-prefix 10 --interval-end"), "\n0900000042,2024-03-14T00:00:00Z,1,4,")
+	require.Contains(t, requireSuccess(t, daily+"09 --group-by-prefix 10 --interval-end --time-zone UTC+1"), "2024-03-15T00:00:00+01:00,1,4,")
+	requireFailure(t, "aggregate hours --column m:x --interval-end", "expected hour, day or month")
 	require.Contains(t, requireSuccess(t, daily+"0000000042# --group-by-prefix 11"), "2024-03-15T00:00:00Z,1,2,")
 	require.Contains(t, requireSuccess(t, daily+"0000000042# --group-by-prefix 0"), "1970-01-01T00:00:00Z,1,2,")
 	require.Contains(t, requireSuccess(t, daily+"17"), "2024-03-15T00:00:00Z,1,3,")

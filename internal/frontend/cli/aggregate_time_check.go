@@ -3,26 +3,47 @@ package cli
 import (
 	"context"
 	"fmt"
+	"iter"
 	"regexp"
 
 	"github.com/kobalt-grid/regiondb/client"
 )
 
-// laterTimePattern captures a Unix time since 2001 that follows another number of ten digits or more.
-var laterTimePattern = regexp.MustCompile(`(?s)^\D*\d{10}.*?\D([1-9]\d{9}(?:\d{3}){0,3})(?:\D|$)`)
+var (
+	// laterTimePattern captures a Unix time since 2001 that follows another number of ten digits or more.
+	laterTimePattern = regexp.MustCompile(`(?s)^\D*\d{10}.*?\D([1-9]\d{9}(?:\d{3}){0,3})(?:\D|$)`)
+	// paddedIDPattern matches the key before such a time if it has one number, which as a time would be before 1974.
+	paddedIDPattern  = regexp.MustCompile(`^\D*00\d+\D$`)
+	separatorPattern = regexp.MustCompile(`[[:punct:] ]`)
+)
 
-// checkTimeIsUnambiguous refuses a range whose first key has two numbers that may each be the time
-// of --group-by-time, as a meter id of ten digits and a time are.
-func checkTimeIsUnambiguous(ctx context.Context, table *client.Table, keys client.Range, column client.Column) error {
+// findPrefixBeforeTime returns the default of --group-by-prefix under --group-by-time. It refuses a range
+// whose first key has two numbers that may each be the time, as a meter id of ten digits and a time are.
+func findPrefixBeforeTime(ctx context.Context, table *client.Table, keys client.Range, column client.Column) (prefixLength int, _ error) {
 	options := client.ScanOptions{Limit: 1, Selection: &client.Selection{Columns: []client.Column{column}, KeysOnly: true}}
 	for first, err := range table.Scan(ctx, keys, options) {
 		if err != nil {
-			return err
+			return 0, err
 		}
-		if match := laterTimePattern.FindSubmatchIndex(first.Key); match != nil {
-			return fmt.Errorf("row %.64q has two numbers that may be its Unix time; pass --group-by-prefix %d for %s, or --group-by-prefix 0 for the first",
+		match := laterTimePattern.FindSubmatchIndex(first.Key)
+		if match != nil && paddedIDPattern.Match(first.Key[:match[2]]) {
+			return match[2] - 1, nil
+		} else if match != nil {
+			return 0, fmt.Errorf("row %.64q has two numbers that may be its Unix time; pass --group-by-prefix %d for %s, or --group-by-prefix 0 for the first",
 				first.Key, match[2], first.Key[match[2]:match[3]])
 		}
 	}
-	return nil
+	return 0, nil
+}
+
+// trimSeparators removes a separator such as # between a group's prefix and its time, so that the group has the same name as without --group-by-time.
+func trimSeparators(groups iter.Seq2[client.Group, error], prefixLength int) iter.Seq2[client.Group, error] {
+	return func(yield func(client.Group, error) bool) {
+		groups(func(group client.Group, err error) bool {
+			if prefixLength > 0 && len(group.Prefix) == prefixLength+1 && separatorPattern.Match(group.Prefix[prefixLength:]) {
+				group.Prefix = group.Prefix[:prefixLength]
+			}
+			return yield(group, err)
+		})
+	}
 }

@@ -40,8 +40,9 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of times without an offset, such as Europe/Berlin, UTC or UTC-5")
 	flags.BoolVar(&options.ShouldForceTimeZone, "force-time-zone", false, "apply --time-zone also to a column whose name says UTC or has another offset")
 	flags.StringVar(&options.AmbiguousTime, "ambiguous-time", "", "`CHOICE` for a repeated local time that the order of lines does not decide: earlier or later")
+	flags.BoolVar(&options.IsIntervalEnd, "interval-end", false, "local times are the ends of intervals, and may have the UTC offset of their interval")
 	flags.StringVar(&options.DateOrder, "date-order", "", "`ORDER` of dates such as 01/02/2024: dmy or mdy")
-	flags.StringVar(&options.TimeFormat, "time-format", "", "`FORMAT` of times: unix, unixms or a strftime pattern such as %Y%m%d%H (default detected)")
+	flags.StringVar(&options.TimeFormat, "time-format", "", "`FORMAT` of times: unix, unixms or a strptime pattern such as %Y%m%d%H (default detected)")
 	flags.StringVar(&options.Timestamp, "timestamp", "", "`TIME` of the cells, so that importing again keeps later writes (default the server's time)")
 	flags.StringVar(&options.TimestampColumn, "timestamp-column", "", "`COLUMN`, or DAY+CLOCK, with the time of each line's cells")
 	flags.StringArrayVar(&options.NullTexts, "null", nil, "`TEXT` that stands for a missing value and writes no cell; repeatable")
@@ -114,7 +115,8 @@ The --key template is text with placeholders:
   {COLUMN}         the value as written
   {COLUMN:10}      an integer, padded with zeros to that many digits
   {COLUMN:unix}    a date and time as 10 digits of Unix seconds; unixms gives milliseconds
-  {DAY+TIME:unix}  the same, from two columns`,
+  {DAY+TIME:unix}  the same, from two columns
+  {"hh:mm"}        a column whose name has {, }, : or +`,
 		Example: "  regiondb import readings march.csv --key '{meter_id:10}#{time:unix}' --time-zone Europe/Berlin\n  regiondb export readings | regiondb import copy -",
 	}
 	options := addImportFlags(command)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
 
 // Period is a unit of the calendar by which rows are grouped. The values are part of the
@@ -29,14 +30,14 @@ const (
 // LoadLocation validates the period, and returns its zone.
 func (q Query) LoadLocation() (*time.Location, error) {
 	switch {
-	case q.Period == "" && q.TimeZone == "":
+	case q.Period == "" && q.TimeZone == "" && !q.IsIntervalEnd:
 		return time.UTC, nil
 	case q.Period != PeriodHour && q.Period != PeriodDay && q.Period != PeriodMonth:
 		return nil, fmt.Errorf("group period is %.64q, expected hour, day or month: %w", q.Period, row.ErrInvalid)
 	}
-	location, err := time.LoadLocation(q.TimeZone)
+	location, err := timezone.LoadLocation(q.TimeZone)
 	if err != nil || location == time.Local { // Local would differ between the servers.
-		return nil, fmt.Errorf("time zone is %.64q, expected a name such as Europe/Berlin or UTC: %w", q.TimeZone, row.ErrInvalid)
+		return nil, fmt.Errorf("time zone is %.64q, expected a name such as Europe/Berlin, or an offset such as UTC+1: %w", q.TimeZone, row.ErrInvalid)
 	}
 	return location, nil
 }
@@ -114,6 +115,9 @@ func (n *periodNamer) buildName(query *Query, key []byte) (_ []byte, err error) 
 	}
 	if extraCount := end - start - secondsDigitCount; extraCount < 0 || extraCount > 9 || extraCount%3 != 0 {
 		return nil, fmt.Errorf("row %q has %d digits after the prefix of %d bytes, expected a Unix time of 10, 13, 16 or 19 digits", key, end-start, query.PrefixLength)
+	}
+	if query.IsIntervalEnd && len(bytes.TrimLeft(key[start+secondsDigitCount:end], "0")) == 0 {
+		seconds-- // An interval that ends with a period belongs to it.
 	}
 	if n.location == nil {
 		if n.location, err = query.LoadLocation(); err != nil {

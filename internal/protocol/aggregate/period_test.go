@@ -35,3 +35,21 @@ func TestPeriodStartsWhereLocalLabelChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestIntervalEndCountsInPeriodOfItsInterval(t *testing.T) {
+	for _, zone := range []string{"Europe/Berlin", "America/Havana", "UTC+05:30"} {
+		for _, period := range []Period{PeriodHour, PeriodDay, PeriodMonth} {
+			byStart, byEnd := Query{Period: period, TimeZone: zone}, Query{Period: period, TimeZone: zone, IsIntervalEnd: true}
+			var startNamer, endNamer periodNamer
+			for start := time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC); start.Year() == 2024; start = start.Add(15 * time.Minute) {
+				expected, err := startNamer.buildName(&byStart, fmt.Append(nil, start.Unix()))
+				require.NoError(t, err)
+				for _, end := range []int64{start.UnixMilli() + 1, start.Unix() + 900, 1000 * (start.Unix() + 900)} {
+					actual, err := endNamer.buildName(&byEnd, fmt.Append(nil, end))
+					require.NoError(t, err)
+					require.Equal(t, expected, actual, "%s in %s: %d", period, zone, end)
+				}
+			}
+		}
+	}
+}

@@ -29,6 +29,8 @@ type Query struct {
 	// Period, if set, also groups by the time in the key, in the calendar of TimeZone.
 	Period   Period
 	TimeZone string
+	// IsIntervalEnd counts a time at the boundary of two periods in the earlier one.
+	IsIntervalEnd bool
 }
 
 // Validate checks the query against the limits.

@@ -1,6 +1,7 @@
 package clientrpc
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 
@@ -11,6 +12,10 @@ import (
 // hasPeriodFlag is added to the value encoding of a request with a period. A server
 // without periods therefore refuses the request as one with an unknown encoding.
 const hasPeriodFlag = 64
+
+// intervalEndSuffix follows the period of a query with IsIntervalEnd. A server of release 0.5.0
+// therefore refuses the request as one with an unknown period.
+const intervalEndSuffix = " by interval end"
 
 // AggregateRequest reads one page as Scan does. The reply has the page's groups in
 // place of its rows.
@@ -25,7 +30,11 @@ func (r *AggregateRequest) Append(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(r.Query.Encoding))
 	} else {
 		buffer = binary.AppendUvarint(buffer, uint64(r.Query.Encoding|hasPeriodFlag))
-		buffer = row.AppendBytes(row.AppendBytes(buffer, []byte(r.Query.Period)), []byte(r.Query.TimeZone))
+		period := []byte(r.Query.Period)
+		if r.Query.IsIntervalEnd {
+			period = append(period, intervalEndSuffix...)
+		}
+		buffer = row.AppendBytes(row.AppendBytes(buffer, period), []byte(r.Query.TimeZone))
 	}
 	return r.Scan.Append(binary.AppendUvarint(buffer, uint64(r.Query.PrefixLength)))
 }
@@ -36,7 +45,8 @@ func (r *AggregateRequest) Decode(payload []byte) error {
 	r.Query = aggregate.Query{Encoding: aggregate.Encoding(decoder.ReadUvarint())}
 	if r.Query.Encoding&hasPeriodFlag != 0 {
 		r.Query.Encoding &^= hasPeriodFlag
-		r.Query.Period, r.Query.TimeZone = aggregate.Period(decoder.ReadBytes()), string(decoder.ReadBytes())
+		period, isIntervalEnd := bytes.CutSuffix(decoder.ReadBytes(), []byte(intervalEndSuffix))
+		r.Query.Period, r.Query.IsIntervalEnd, r.Query.TimeZone = aggregate.Period(period), isIntervalEnd, string(decoder.ReadBytes())
 	}
 	r.Query.PrefixLength = int(decoder.ReadInt64())
 	rest, err := decoder.GetRest("aggregate request")

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ncruces/go-strftime"
-
 	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
 
@@ -32,9 +30,10 @@ const compactLayout = "20060102150405"
 var (
 	errNoLayout = errors.New("is not a valid date with a four-digit year, such as 2024-01-31 14:30:00; --time-format describes another form")
 
-	yearLastPattern = regexp.MustCompile(`^(\d\d?)[-./](\d\d?)[-./](\d{4})(.*)$`)
-	intervalPattern = regexp.MustCompile(`^(.+?)(?: to | bis | - | ?– ?)(.+)$|^(.+T.+)/(.+)$`)
-	clockPattern    = regexp.MustCompile(`^\d\d?:\d\d(:\d\d)?( [AP]M)?$`)
+	yearLastPattern   = regexp.MustCompile(`^(\d\d?)[-./](\d\d?)[-./](\d{4})(.*)$`)
+	serialDatePattern = regexp.MustCompile(`^\d{5}[.,]\d+$`)
+	intervalPattern   = regexp.MustCompile(`^(.+?)(?: to | bis | - | ?– ?)(.+)$|^(.+T.+)/(.+)$`)
+	clockPattern      = regexp.MustCompile(`^\d\d?:\d\d(:\d\d)?( [AP]M)?$`)
 	// clockPairPattern matches 14:00-15:00, which has the form of a time with an offset.
 	clockPairPattern      = regexp.MustCompile(`^(.+[ T]\d\d?:?\d\d) ?-\d\d?:?\d\d$`)
 	negativeOffsetPattern = regexp.MustCompile(`-\d\d(:?\d\d)?( UTC)?$`)
@@ -54,11 +53,14 @@ type timeLayout struct {
 // Parser reads the times of one file. It refuses a spelling that has several
 // meanings, or that contradicts an earlier one.
 type Parser struct {
+	isIntervalEnd     bool
 	isZoneForced      bool
 	location          *time.Location
 	dateOrder, format string
 	// isZoneAssumed is set if location is UTC by default.
 	isZoneAssumed bool
+	// pattern is nil, or the compiled form of the only layout.
+	pattern pattern
 	// layouts has the most recently matched layout first.
 	layouts []timeLayout
 	// sharesLayouts is set while a copy of the parser may read layouts.
@@ -81,11 +83,16 @@ type Options struct {
 	Format, TimeZone, DateOrder string
 	// ShouldForceTimeZone applies TimeZone whatever a column's name says.
 	ShouldForceTimeZone bool
+	// IsIntervalEnd also reads a local time in the UTC offset that ends at it.
+	IsIntervalEnd bool
 }
 
 // NewParser validates options.
 func NewParser(options Options) (*Parser, error) {
 	format, dateOrder := options.Format, options.DateOrder
+	if format == "%s" {
+		format = UnixSeconds
+	}
 	if dateOrder != "" && dateOrder != DayFirst && dateOrder != MonthFirst {
 		return nil, fmt.Errorf("--date-order is %q, expected %s or %s", dateOrder, DayFirst, MonthFirst)
 	}
@@ -93,7 +100,7 @@ func NewParser(options Options) (*Parser, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--time-zone: %w", err)
 	}
-	parser := &Parser{location: location, dateOrder: dateOrder, format: format, isZoneAssumed: options.TimeZone == ""}
+	parser := &Parser{location: location, dateOrder: dateOrder, format: format, isIntervalEnd: options.IsIntervalEnd, isZoneAssumed: options.TimeZone == ""}
 	if parser.isZoneForced = options.ShouldForceTimeZone; parser.isZoneForced && parser.isZoneAssumed {
 		return nil, errors.New("--force-time-zone requires --time-zone")
 	}
@@ -102,19 +109,12 @@ func NewParser(options Options) (*Parser, error) {
 		parser.layouts = listTimeLayouts()
 	case UnixSeconds, UnixMilliseconds:
 	default:
-		layout, err := strftime.Layout(format)
-		if err != nil || !strings.Contains(layout, "06") {
-			return nil, fmt.Errorf("--time-format is %q, expected %s, %s or a strftime pattern such as %%Y%%m%%d%%H: %w",
-				format, UnixSeconds, UnixMilliseconds, cmp.Or(err, errors.New("it has no year")))
-		}
 		hasLiteralUTC, zoneErr := checkLiteralZone(format, location)
-		if err := cmp.Or(checkDirectives(format), zoneErr); err != nil {
+		parser.pattern, err = compilePattern(format)
+		if err := cmp.Or(err, zoneErr); err != nil {
 			return nil, fmt.Errorf("--time-format is %q, %w", format, err)
 		}
-		// cutAbbreviation reads a final %Z, and Z07 also accepts the letter Z.
-		layout = strings.Replace(strings.TrimSuffix(layout, " MST"), "-07", "Z07", 1)
-		hasZone := hasLiteralUTC || strings.Contains(layout, "Z07")
-		parser.layouts = []timeLayout{{layout, hasZone}, {layout + " UTC", true}, {layout + " GMT", true}}
+		parser.layouts = []timeLayout{{format, hasLiteralUTC}}
 	}
 	return parser, nil
 }
@@ -169,12 +169,15 @@ func (p *Parser) ParseTime(text string) (Result, error) {
 	// Intervals go first, because parseDate tries every layout before it fails.
 	if len(text) > len(time.DateTime) && (strings.Contains(text, " ") || strings.Contains(text, "/")) {
 		if start, err := p.parseIntervalStart(text); !errors.Is(err, errNoLayout) {
-			return start, err
+			return start, cmp.Or(p.checkReadsStart(), err)
 		}
 	}
 	parsed, err := p.parseDate(text, p.location)
 	if errors.Is(err, errNoLayout) {
 		parsed, err = p.parseClockPair(text)
+	}
+	if errors.Is(err, errNoLayout) && serialDatePattern.MatchString(text) {
+		err = errors.New("may be a spreadsheet's serial number of days; format the column as a date")
 	}
 	if p.format != "" && errors.Is(err, errNoLayout) {
 		err = fmt.Errorf("is not a valid time of --time-format %q", p.format)
@@ -216,7 +219,15 @@ func (p *Parser) parseClockPair(text string) (Result, error) {
 	if err == nil && p.format == "" {
 		return Result{}, errOffsetOrInterval
 	}
-	return start, err
+	return start, cmp.Or(err, p.checkReadsStart())
+}
+
+// checkReadsStart refuses the text of a whole interval if times are to be ends.
+func (p *Parser) checkReadsStart() error {
+	if p.isIntervalEnd {
+		return errors.New("is an interval, of which the start is read; omit --interval-end")
+	}
+	return nil
 }
 
 // checkOffset refuses an offset that no zone has. Without a format, it also refuses a negative one after
@@ -310,35 +321,41 @@ func isCompactDate(digits string) bool {
 // parseDate reads a date with an optional clock and zone.
 func (p *Parser) parseDate(text string, location *time.Location) (_ Result, err error) {
 	text, abbreviation := cutAbbreviation(text)
-	if p.format == "" && CountLeadingDigits(text) <= 2 {
-		text, err = p.moveYearFirst(text)
-		if err != nil {
-			return Result{}, err
+	parsed, hasZone := time.Time{}, false
+	if p.pattern != nil {
+		var isValid bool
+		var innerAbbreviation string
+		if parsed, hasZone, innerAbbreviation, isValid = p.pattern.parseText(text); !isValid {
+			return Result{}, errNoLayout
+		}
+		hasZone, abbreviation = hasZone || p.layouts[0].hasZone, cmp.Or(abbreviation, innerAbbreviation)
+	} else if parsed, hasZone, err = p.matchLayout(text); err != nil {
+		return Result{}, err
+	}
+	if hasZone {
+		return newExactTime(parsed), p.checkOffset(parsed, p.layouts[0].layout, text, location)
+	}
+	if location == time.UTC && abbreviation == "" {
+		return Result{Earlier: parsed, Later: parsed, Zone: ImpliedZone{IsImplied: true}}, nil
+	}
+	return p.resolveLocalTime(parsed, location, abbreviation)
+}
+
+// matchLayout reads text in the first layout that fits it. A time without a zone is shown in UTC.
+func (p *Parser) matchLayout(text string) (_ time.Time, hasZone bool, err error) {
+	if CountLeadingDigits(text) <= 2 {
+		if text, err = p.moveYearFirst(text); err != nil {
+			return time.Time{}, false, err
 		}
 	}
 	text, dayLength := replaceHour24(text)
 	for index, candidate := range p.layouts {
 		if parsed, err := time.ParseInLocation(candidate.layout, text, time.UTC); err == nil {
 			p.promoteLayout(index)
-			hasZone := candidate.hasZone
-			if hasZone {
-				if err := p.checkOffset(parsed, candidate.layout, text, location); err != nil {
-					return Result{}, err
-				}
-			} else if p.format != "" && strings.Contains(candidate.layout, "MST") {
-				abbreviation, _ = parsed.Zone()
-				parsed, hasZone = parsed.UTC(), abbreviation == "UTC" || abbreviation == "GMT"
-			}
-			if hasZone || (location == time.UTC && abbreviation == "") {
-				return Result{Earlier: parsed.Add(dayLength), Later: parsed.Add(dayLength), Zone: ImpliedZone{IsImplied: !hasZone}}, nil
-			}
-			resolved, err := resolveLocalTime(parsed.Add(dayLength), location, abbreviation)
-			_, resolved.Zone.OffsetSeconds = resolved.Earlier.Zone()
-			resolved.Zone.IsImplied = abbreviation == ""
-			return resolved, err
+			return parsed.Add(dayLength), candidate.hasZone, nil
 		}
 	}
-	return Result{}, errNoLayout
+	return time.Time{}, false, errNoLayout
 }
 
 func (p *Parser) promoteLayout(index int) {

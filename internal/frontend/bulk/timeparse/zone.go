@@ -71,9 +71,9 @@ func (t *Result) FindTransition() (transition time.Time, phase int) {
 	if t.WallClock.IsZero() {
 		return time.Time{}, 0
 	}
-	switch start, end := t.Earlier.ZoneBounds(); {
+	switch start, end := t.Later.ZoneBounds(); {
 	case t.IsRepeated():
-		return end, 0
+		return start, 0
 	case t.Earlier.Sub(start) < transitionWindow:
 		return start, 1
 	case end.Sub(t.Earlier) < transitionWindow:
@@ -84,17 +84,22 @@ func (t *Result) FindTransition() (transition time.Time, phase int) {
 }
 
 // resolveLocalTime returns the instants at which location's clocks show what
-// wallClock shows in UTC, and its zone has abbreviation, unless that is empty.
-func resolveLocalTime(wallClock time.Time, location *time.Location, abbreviation string) (Result, error) {
+// wallClock shows in UTC, and its zone has abbreviation, unless that is empty. The
+// end of an interval may also be shown by the clocks of the moment before it.
+func (p *Parser) resolveLocalTime(wallClock time.Time, location *time.Location, abbreviation string) (Result, error) {
 	resolved := Result{WallClock: wallClock}
 	for _, distance := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wallClock.Add(distance).In(location).Zone()
 		candidate := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
-		if name, actualOffset := candidate.Zone(); actualOffset != offset || (abbreviation != "" && name != abbreviation) {
+		hasZone := func(instant time.Time) bool {
+			name, actualOffset := instant.Zone()
+			return actualOffset == offset && (abbreviation == "" || name == abbreviation)
+		}
+		if !hasZone(candidate) && (!p.isIntervalEnd || !hasZone(candidate.Add(-time.Nanosecond))) {
 			continue
 		}
 		if resolved.Earlier.IsZero() {
-			resolved.Earlier = candidate
+			resolved.Earlier, resolved.Zone = candidate, ImpliedZone{IsImplied: abbreviation == "", OffsetSeconds: offset}
 		}
 		resolved.Later = candidate
 	}
@@ -103,6 +108,8 @@ func resolveLocalTime(wallClock time.Time, location *time.Location, abbreviation
 		return resolved, nil
 	case abbreviation != "":
 		return resolved, fmt.Errorf("has the abbreviation %s, which %s does not use at that time; pass its zone as --time-zone", abbreviation, location)
+	case !p.isIntervalEnd:
+		return resolved, fmt.Errorf("does not occur in %s; pass --interval-end if times are the ends of intervals, or a fixed offset as --time-zone if they ignore daylight saving time", location)
 	default:
 		return resolved, fmt.Errorf("does not occur in %s", location)
 	}
