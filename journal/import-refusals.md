@@ -33,7 +33,11 @@ Versions and expiry are counted in the pass that finds conflicting lines, becaus
 
 ## Zones
 
-An offset in a column's name is compared with the zone whenever the zone's offset changes, so `Time (UTC-5)` under `America/New_York` is refused in July. A plain `time_utc` still needs no flag. The rules for conversions such as `cet_to_utc` are gone, since any other name needs `--time-zone`; `TestZoneIsNeitherGuessedNorContradicted` replaces the tests of W52, W64, W66, W81 and B92.
+An offset in a column's name is compared with the zone whenever the zone's offset changes, so `Time (UTC-5)` under `America/New_York` is refused in July. A plain `time_utc` still needs no flag. The rules for words such as `local` and `est`, and for conversions such as `utc_to_est`, are gone: any other name needs `--time-zone`, and one with `UTC` needs `--force-time-zone` for another offset. `TestZoneIsNeitherGuessedNorContradicted` replaces the tests of W52, W64, W66, W81 and B92.
+
+## Parquet
+
+0.5.0 compared values with the file's statistics, Bloom filters and legacy types, in 330 lines with exceptions for particular writers. That stopped a little over half of the harmful bit flips in pages without checksums, and nearly all in the footer ([K11](bug-K11-damaged-parquet.md) has the counts). But it promised nothing, and refused intact files ([B72](bug-B72-parquetjs-refused.md), and any logical type newer than the library). It is deleted with its tests, so those flips import other values again, as does the one known file in which DuckDB 1.3.2 wrote seconds as microseconds. Page checksums and the check of page headers stay, because together they are exact.
 
 ## Ends of intervals
 

@@ -23,7 +23,7 @@ import (
 const (
 	checkpointVersion = 2
 	// parserVersion increases with each release that parses some input into other rows.
-	parserVersion = 1
+	parserVersion = 2
 )
 
 // checkpoint records the progress of a bulk import of one input into one table. It has

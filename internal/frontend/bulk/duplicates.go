@@ -52,6 +52,9 @@ func (c *duplicateChecker) checkRecord(record []byte, from spool.Origin) error {
 	if key := row.GetRecordKey(record); !bytes.Equal(key, c.key) {
 		c.keyCount++
 		c.key, c.firstRecord, c.firstOrigin = append(c.key[:0], key...), append(c.firstRecord[:0], record...), from
+		if options := c.retention.options; options.KeyTemplate != "" && options.Timestamp == "" && options.TimestampColumn == "" {
+			return nil // A record has each column once, with the server's timestamp.
+		}
 		if _, err := spool.DecodeRecord(record, &c.decoded); err != nil || c.retention.keepsAllCells(c.decoded.Cells) {
 			return err
 		}

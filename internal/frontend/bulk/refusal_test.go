@@ -65,18 +65,18 @@ func TestZoneIsNeitherGuessedNorContradicted(t *testing.T) {
 	for expected, namesByZone := range map[string]map[string][]string{
 		needsZone: {"": {
 			"time", "start_local", "Zeit (MEZ)", "arrival_est", "mgmt_time", "Time (UTC-5)", "time_utc8", "utc_to_est", "gmt2est", "UTC->NY",
-			"time_utc_est", "utc_to_berlin", "local time (not in UTC)", "cet_not_to_utc",
+			"time_utc_est", "utc_to_berlin", "local time (not in UTC)", "cet_to_utc",
 		}},
 		contradicts: {
-			"America/New_York": {"received_utc", "utcTime", "EventUTCTime", "est_arrival_utc", "Time (GMT)", "Time (UTC-5)", "utc_plus_4", "Time (-0500)"},
+			"America/New_York": {"received_utc", "utcTime", "EventUTCTime", "est_arrival_utc", "Time (GMT)", "Time (UTC-5)", "utc_plus_4", "utc_to_est", "Time (-0500)"},
 			"Europe/Berlin":    {"cet_to_utc", "LocalToUtc", "CEST->UTC", "local time in UTC", "time_utc8", "time_gmt_0800", "TimeUtcPlus8", "t GMT−1", "t UTC0"},
 			"Etc/GMT-5":        {"Time (UTC-5)", "time_utc_minus_5", "time_utc_5_30"},
 			"UTC":              {"Time (UTC-5)", "time_utc8"},
 		},
-		"0": {"": {"HourUTC", "EstArrivalUtc", "utc_timestamp", "Time (GMT)", "valid_to_utc"}, "UTC": {"time", "cet_to_utc", "start_local"}},
+		"0": {"": {"HourUTC", "received_utc", "utc_timestamp", "Time (GMT)"}, "UTC": {"time", "cet_to_utc", "start_local"}},
 		"8": {"Asia/Shanghai": {"time_utc8", "time_gmt_0800", "TimeUtcPlus8"}, "+08:00": {"time", "time_utc8"}, "utc+8": {"time"}},
 		"-4": {
-			"America/New_York": {"mgmt_time", "Time (UTC-4)", "utc_4", "utc_to_est", "utc_to_local", "valid_to_utc-04", "Time (-0400)", "meter -1 time"},
+			"America/New_York": {"mgmt_time", "Time (UTC-4)", "utc_4", "valid_to_utc-04", "Time (-0400)", "meter -1 time"},
 			"UTC-4":            {"Time (UTC-4)"},
 		},
 	} {

@@ -321,7 +321,8 @@ func isCompactDate(digits string) bool {
 // parseDate reads a date with an optional clock and zone.
 func (p *Parser) parseDate(text string, location *time.Location) (_ Result, err error) {
 	text, abbreviation := cutAbbreviation(text)
-	parsed, hasZone := time.Time{}, false
+	var parsed time.Time
+	var hasZone bool
 	if p.pattern != nil {
 		var isValid bool
 		var innerAbbreviation string

@@ -13,15 +13,9 @@ import (
 
 // These match the result of separateWords.
 var (
-	localNamePattern = regexp.MustCompile(
-		`\b((?i:local|lokal|ortszeit|([CE]ES?T|MES?Z|[CEMP][DS]T|BST|AE[DS]T)\b|(UTC|GMT) ?[-+] ?0?[1-9])|[CEMW]ES?[TZ]\b)`)
-	utcNamePattern   = regexp.MustCompile(`(?i)\b(utc|gmt)|(utc|[^m]gmt)\b`)
-	estimatedPattern = regexp.MustCompile(`\b[Ee]st\b`)
-	// plainUTCNamePattern matches a name that has no other reading than UTC, unless it is a local name.
-	plainUTCNamePattern = regexp.MustCompile(`(?i)(\b(utc|gmt)|utc)\W*$|^(utc|gmt) ?(date|time|stamp| )+$`)
-	easternNamePattern  = regexp.MustCompile(`(?i)(utc|gmt) to est$`)
-	// sourceZonePattern matches the words before UTC in a name whose values were converted to it, as in cet_to_utc.
-	sourceZonePattern = regexp.MustCompile(`(?i)^.*(?:\b(?:to|as|in)\b|2|>|→)\W*(utc|gmt)`)
+	utcNamePattern = regexp.MustCompile(`(?i)\b(utc|gmt)|(utc|[^m]gmt)\b`)
+	// plainUTCNamePattern matches a name that is too short to say anything but UTC.
+	plainUTCNamePattern = regexp.MustCompile(`(?i)^(\pL+ )?\W?(utc|gmt)\W?$|^(utc|gmt) ?(date|time|stamp| )+$`)
 	// offsetNamePattern captures the sign, which may be absent, the hours and the minutes of an offset, as in UTC-5, utc8 and (+05:30).
 	offsetNamePattern = regexp.MustCompile(`(?i)(?:(?:utc|(?:^|[^m])gmt) ?([-+−–]|plus|minus)? ?|[ (\[]([-+−]))(0?\d|1[0-4])(?:[:. ]?(00|30|45)|([.,]5))?h?\b`)
 )
@@ -31,14 +25,6 @@ var camelCasePattern = regexp.MustCompile(`([a-z])([A-Z])|([A-Z])([A-Z][a-z])`)
 // separateWords returns "start Local" for startLocal and start_Local.
 func separateWords(columnName string) string {
 	return camelCasePattern.ReplaceAllString(strings.ReplaceAll(columnName, "_", " "), "$1$3 $2$4")
-}
-
-// isLocalName reports whether words name a local time. Beside UTC, est means estimated, except in utc_to_est.
-func isLocalName(words string) bool {
-	if utcNamePattern.MatchString(words) && !easternNamePattern.MatchString(words) {
-		words = estimatedPattern.ReplaceAllString(words, "")
-	}
-	return localNamePattern.MatchString(words)
 }
 
 // transitionWindow is the distance from a daylight saving transition within
@@ -147,21 +133,16 @@ func (p *Parser) parseZonedTime(text, zoneName string) (Result, error) {
 func (p *Parser) CheckImpliedZone(columnName string, zone ImpliedZone) error {
 	words := separateWords(columnName)
 	nameSeconds, hasSign, hasOffset := parseNameOffset(words)
-	var claim string
+	claimsOffset := hasOffset || utcNamePattern.MatchString(words)
 	switch {
-	case p.isZoneAssumed && (hasOffset && nameSeconds != 0 || !hasOffset && (!plainUTCNamePattern.MatchString(words) || isLocalName(words))):
+	case p.isZoneAssumed && !plainUTCNamePattern.MatchString(words):
 		return ContradictionError{errors.New("has no UTC offset; pass --time-zone, such as Europe/Berlin, UTC or UTC-5")}
-	case p.isZoneForced:
-	case hasOffset && nameSeconds != zone.OffsetSeconds && (hasSign || -nameSeconds != zone.OffsetSeconds):
-		claim = timezone.FormatOffset(nameSeconds)
-	case !hasOffset && zone.OffsetSeconds != 0 && utcNamePattern.MatchString(words) && !isLocalName(sourceZonePattern.ReplaceAllString(words, "$1")):
-		claim = "UTC"
-	}
-	if claim == "" {
+	case claimsOffset && !p.isZoneForced && nameSeconds != zone.OffsetSeconds && (hasSign || -nameSeconds != zone.OffsetSeconds):
+		return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says %s, but --time-zone %s is %s at that time; pass --time-zone %[1]s, or --force-time-zone",
+			timezone.FormatOffset(nameSeconds), p.location, timezone.FormatOffset(zone.OffsetSeconds))}
+	default:
 		return nil
 	}
-	return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says %s, but --time-zone %s is %s at that time; pass --time-zone %[1]s, or --force-time-zone",
-		claim, p.location, timezone.FormatOffset(zone.OffsetSeconds))}
 }
 
 // parseNameOffset returns the UTC offset in the words of a column's name.
