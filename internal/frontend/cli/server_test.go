@@ -19,9 +19,12 @@ func TestServerReportsPortInUseWithoutCoordinators(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	address := listener.Addr().String()
-	for _, flag := range []string{"--listen", "--peer-listen", "--http-listen"} {
-		_, err := executeCommand(t, "server", "--data-dir", t.TempDir(), "--coordinators", address,
-			"--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0", flag, address)
+	for flag, otherFlags := range map[string][]string{
+		"--listen":      {"--peer-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"},
+		"--peer-listen": {"--listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"},
+		"--http-listen": {"--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0"},
+	} {
+		_, err := executeCommand(t, append([]string{"server", "--data-dir", t.TempDir(), "--coordinators", address, flag, address}, otherFlags...)...)
 		require.ErrorContains(t, err, address+": bind: address already in use", flag)
 	}
 }
