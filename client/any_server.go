@@ -73,7 +73,7 @@ func (r *router) moveSeedToFront(candidates []*rpc.Client) {
 func (r *router) recordLookupFailure(connection *rpc.Client, err error) {
 	r.failedServers.RecordFailure(connection)
 	failure := rpc.GetFailure(err)
-	if disconnectFromOtherCluster(connection, err) || failure != rpc.FailureNone {
+	if failure != rpc.FailureNone {
 		r.prefersSeeds.Store(!r.isSeed(connection))
 	}
 	if failure == rpc.FailureTimeout || failure == rpc.FailureCanceled {

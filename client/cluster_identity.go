@@ -48,20 +48,10 @@ func (n *clusterNetwork) adoptCluster(clusterID uint64) error {
 // selectCause returns the error to report for two consecutive attempts. The refusal of
 // another cluster explains more than a later attempt without a reply.
 func selectCause(previous, latest error) error {
-	if (errors.Is(previous, rpc.ErrWrongNode) || clientrpc.IsClusterIDError(previous)) && rpc.GetFailure(latest) != rpc.FailureNone {
+	if errors.Is(previous, rpc.ErrWrongNode) && rpc.GetFailure(latest) != rpc.FailureNone {
 		return previous
 	}
 	return latest
-}
-
-// disconnectFromOtherCluster reports whether err is the refusal of another cluster's server.
-// A new connection resolves the address again.
-func disconnectFromOtherCluster(connection *rpc.Client, err error) bool {
-	isRefused := clientrpc.IsClusterIDError(err)
-	if isRefused {
-		connection.Disconnect()
-	}
-	return isRefused
 }
 
 // disconnectFromOtherServer follows a redirect. If the server's address has led to another

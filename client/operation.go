@@ -172,9 +172,6 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 	}
 	o.lastErr = cause
 	client.retryCount.Add(1)
-	if disconnectFromOtherCluster(destination.server.connection, attemptErr) {
-		return retryPlan{redialInterval, true}, nil
-	}
 	if update := catalog.ParseRedirectError(attemptErr); update != nil {
 		client.redirectCount.Add(1)
 		destination.server.disconnectFromOtherServer()

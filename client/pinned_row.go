@@ -17,7 +17,7 @@ type PinnedRow struct {
 	table *Table
 	key   []byte
 	id    clientrpc.PinID
-	// schema is that of the pinned state. It is empty if the server is of release 0.4.0 or earlier.
+	// schema is that of the pinned state.
 	schema *pb.Schema
 }
 
@@ -39,13 +39,7 @@ func (t *Table) PinRow(ctx context.Context, key []byte) (*PinnedRow, error) {
 	return pinned, nil
 }
 
-func (extensions) ListPinnedFamilies(ctx context.Context, p *PinnedRow) ([]Family, error) {
-	if len(p.schema.Families) > 0 {
-		return decodeFamilies(p.schema), nil
-	}
-	info, err := p.table.Describe(ctx)
-	return info.Families, err
-}
+func (extensions) ListPinnedFamilies(p *PinnedRow) []Family { return decodeFamilies(p.schema) }
 
 // Get returns the selected cells of the pinned state. After the pin has ended, it
 // fails with [ErrConflict]; discard the parts and pin the row again.

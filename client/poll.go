@@ -139,7 +139,6 @@ func (p *poller) pollUntilAnswered(ctx context.Context, request *pb.PollRoutesRe
 		if err == nil {
 			return nil
 		}
-		disconnectFromOtherCluster(connection, err)
 		if err := p.router.checkRetryable(ctx, err); err != nil {
 			return err
 		}

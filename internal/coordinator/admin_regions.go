@@ -206,7 +206,7 @@ func (a *admin) maintainRegions(ctx context.Context, request *pb.AdminRequest, m
 		listRoutes = selectRoutes(table.Id, maintain.Key)
 	}
 	if !maintain.GetCompact() || maintain.GetRepairClock() {
-		return a.callOwners(ctx, table.Id, listRoutes, &pb.MaintainRegionsRequest{Compact: maintain.GetCompact(), RepairClock: maintain.GetRepairClock()})
+		return a.callOwners(ctx, table.Id, listRoutes, &pb.MaintainRegionsRequest{RepairClock: maintain.GetRepairClock()})
 	}
 	return a.compactRegions(ctx, request, table.Id, false, listRoutes)
 }

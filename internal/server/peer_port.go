@@ -72,8 +72,6 @@ func (s *Server) maintainRegions(ctx context.Context, request *pb.MaintainRegion
 				return owned.MarkForCompaction(ctx, request.MarkForErasure)
 			case request.CompactMarked:
 				return owned.CompactMarkedFiles()
-			case request.Compact:
-				return owned.Compact(ctx)
 			default:
 				return owned.Flush(ctx)
 			}

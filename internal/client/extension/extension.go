@@ -19,14 +19,13 @@ var (
 	// GetClusterID returns the random id of the table's cluster. Together with the
 	// table's id, it distinguishes the table from every other one of the same name.
 	GetClusterID = functions.GetClusterID
-	// ListPinnedFamilies returns families that include those of the pinned state, with at least their
-	// versions. It needs a coordinator leader only if the row's server is of release 0.4.0 or earlier.
+	// ListPinnedFamilies returns the families of the pinned state.
 	ListPinnedFamilies = functions.ListPinnedFamilies
 	// RecordRangeDeletion adds a completed DeleteRange to the cluster's events. It is a
 	// separate call because, unlike a write, it needs a coordinator leader.
 	RecordRangeDeletion = functions.RecordRangeDeletion
 	// WithRestoredAccess returns a handle whose Restore creates the table with a value of
-	// row.ProtectionAttribute and with grants. A leader of a release up to 0.4.0 ignores both.
+	// row.ProtectionAttribute and with grants.
 	WithRestoredAccess = functions.WithRestoredAccess
 )
 

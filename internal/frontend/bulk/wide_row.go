@@ -44,7 +44,7 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 	}
 	reader := wideRowReader{pinned: pinned, selection: s.selection}
 	defer reader.parts.ReleaseFile()
-	families, err := extension.ListPinnedFamilies(ctx, pinned)
+	families := extension.ListPinnedFamilies(pinned)
 	for index := 0; index < len(families) && err == nil; index++ {
 		err = reader.readFamily(ctx, families[index])
 	}

@@ -89,13 +89,6 @@ func CheckClusterID(requestClusterID, serverClusterID uint64) error {
 	return rpc.Errorf(rpc.CodeWrongServer, "request has clusterID=%x, the server has %x", requestClusterID, serverClusterID)
 }
 
-// IsClusterIDError reports whether err is from CheckClusterID. Unlike a
-// redirect, it has no detail.
-func IsClusterIDError(err error) bool {
-	refusal, found := errors.AsType[*rpc.Error](err)
-	return found && refusal.Code == rpc.CodeWrongServer && len(refusal.Detail) == 0
-}
-
 // AppendEchoRequest appends a request of rpc.MethodEcho.
 func AppendEchoRequest(buffer []byte, replyBytes uint16) []byte {
 	return binary.BigEndian.AppendUint16(buffer, replyBytes)

@@ -443,12 +443,10 @@ func (x *CoalesceRegionsRequest) GetRight() *RegionTarget {
 	return nil
 }
 
-// MaintainRegionsRequest asks the owner to flush regions, and optionally to
-// compact each into one file.
+// MaintainRegionsRequest asks the owner to flush regions.
 type MaintainRegionsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Regions []*RegionTarget        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
-	Compact bool                   `protobuf:"varint,2,opt,name=compact,proto3" json:"compact,omitempty"`
 	// Instead, set back each clock that is ahead of cluster time.
 	RepairClock bool `protobuf:"varint,3,opt,name=repair_clock,json=repairClock,proto3" json:"repair_clock,omitempty"`
 	// Instead, flush, and mark every file for a compaction.
@@ -504,13 +502,6 @@ func (x *MaintainRegionsRequest) GetRegions() []*RegionTarget {
 		return x.Regions
 	}
 	return nil
-}
-
-func (x *MaintainRegionsRequest) GetCompact() bool {
-	if x != nil {
-		return x.Compact
-	}
-	return false
 }
 
 func (x *MaintainRegionsRequest) GetRepairClock() bool {
@@ -1603,10 +1594,9 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"x\n" +
 	"\x16CoalesceRegionsRequest\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x04left\x12/\n" +
-	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"\xe7\x03\n" +
+	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"\xd3\x03\n" +
 	"\x16MaintainRegionsRequest\x123\n" +
-	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12\x18\n" +
-	"\acompact\x18\x02 \x01(\bR\acompact\x12!\n" +
+	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12!\n" +
 	"\frepair_clock\x18\x03 \x01(\bR\vrepairClock\x12.\n" +
 	"\x13mark_for_compaction\x18\x04 \x01(\bR\x11markForCompaction\x12%\n" +
 	"\x0ecompact_marked\x18\x05 \x01(\bR\rcompactMarked\x12%\n" +
@@ -1615,7 +1605,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x12forgotten_consumer\x18\b \x01(\v2\x1b.regiondb.v1.ConsumerReportR\x11forgottenConsumer\x12>\n" +
 	"\rclock_advance\x18\t \x01(\v2\x19.regiondb.v1.ClockAdvanceR\fclockAdvance\x12(\n" +
 	"\x10mark_for_erasure\x18\n" +
-	" \x01(\bR\x0emarkForErasure\"\x91\x01\n" +
+	" \x01(\bR\x0emarkForErasureJ\x04\b\x02\x10\x03\"\x91\x01\n" +
 	"\fClockAdvance\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x03R\fminTimestamp\x12&\n" +
 	"\x0fmin_expiry_time\x18\x02 \x01(\x03R\rminExpiryTime\x12\x1b\n" +
