@@ -39,6 +39,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Spreading flushes, compactions and splits](background-spreading.md)
 - [Reclaiming deleted and expired data](reclaiming-space.md)
 - [The read point is a logged timestamp](region-clock.md)
+- [A region's clock and its duplicate detection are types of their own](region-clock-and-dedup-types.md)
 - [Timestamps that hid writes, and restores that showed expired cells](hidden-writes.md)
 - [Cluster time](cluster-time.md)
 - [Request ids that need no correct clock](request-ids.md)

@@ -240,3 +240,18 @@ func TestServerTimestampIsNotRoundedBelowTheOnlyVersion(t *testing.T) {
 		require.Equal(t, []string{"server"}, f.readValues(t, ""))
 	})
 }
+
+func TestServerTimestampOfTheGatewayIsAboveAFutureCell(t *testing.T) {
+	for _, usesMicroseconds := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			if usesMicroseconds {
+				f.useMicroseconds()
+			}
+			require.NoError(t, f.mutateRow(t.Context(), "k1", formatSetAt(time.Now().AddDate(1, 0, 0), "future")))
+			for _, value := range []string{"first", "second"} {
+				require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell(value)))
+				require.Equal(t, value, f.readNewestValue("k1"))
+			}
+		})
+	}
+}
