@@ -49,6 +49,8 @@ func TestIngestionAdvancesTheClockAndBypassesTheLog(t *testing.T) {
 		require.Equal(h.t, "ingested", h.getValues(formatKey(0)))
 		h.putRows(0, 1, "later")
 		require.Equal(h.t, "later", h.getValues(formatKey(0)))
+		h.putRows(1, 2, "other row")
+		require.Greater(h.t, h.getCells(formatKey(1))[0].Timestamp, ingestion.GetTimestamp())
 	})
 }
 

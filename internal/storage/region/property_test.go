@@ -186,6 +186,9 @@ func (c *comparison) ingestRow() {
 		return
 	}
 	ingestion, err := c.getRegion(ingested.key).BeginIngestion(c.t.Context())
+	if errors.Is(err, region.ErrOverloaded) && len(c.getRegion(ingested.key).GetManifest().Files) >= 80 {
+		return // Compaction is paused.
+	}
 	require.NoError(c.t, err)
 	defer ingestion.Release()
 	if err = ingestion.AddRows(&singleRow{*ingested}); err == nil {

@@ -35,7 +35,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: an ingestion is above only the cells of its beginning",
-		"storage/region/future_cells.go", "i.beginSources, i.beginReadPoint, times", "i.beginSources, i.region.readPoint.Load(), times",
+		"storage/region/future_cells.go", "i.beginSources, i.beginReadPoint, times", "i.beginSources, i.region.durable.GetReadPoint(), times",
 		"storage/region", "IngestionBesideAFutureCell",
 	},
 	{
