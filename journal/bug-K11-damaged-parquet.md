@@ -8,9 +8,7 @@ Status: limit. No fix exists for damage that yields a valid file of other data; 
 
 **Cause.** Page checksums are optional, and the footer has none. The library's 32-bit delta decoder was bypassed only for chunks that have nothing but deltas.
 
-**Fix.** Every delta page of an INT32 column is decoded in 64 bits, and a column's name and type must equal those in its chunks.
-
-**Checks of 0.5.0, [since deleted](import-refusals.md#parquet).** Values must fit the bounds and null counts of their page and row group, the recorded total length, and the Bloom filter. A column's logical type must match its converted type. A column without a logical type must have no unknown field.
+**Fix.** Every delta page of an INT32 column is decoded in 64 bits. Values must fit the bounds and null counts of their page and row group, the recorded total length, and the Bloom filter. A column's name and type must equal those in its chunks, and its logical type must match its converted type. A column without a logical type must have no unknown field.
 
 Of all single-bit flips in a file with 12 rows and 5 columns, these imported other values:
 
@@ -27,4 +25,4 @@ The last two change a timestamp that has no converted type. `ARROW:schema` is no
 
 **Test.** Those of `parquet_damage_test.go`, and `TestWideDeltasAfterDictionaryPages`. `TestFlippedBitInParquetPageIsRefusedOnlyWithChecksum` flips the bit of the proof, and one in a page with a checksum.
 
-**Cost of the deleted checks.** Up to four comparisons and a hash per value, and 64 MiB for Bloom filters. A file with wrong statistics needs `--ignore-parquet-mismatch`. The known wrong ones of Polars, DuckDB and Arrow are skipped. Of 6,199 files from several versions of those and fastparquet, one is refused, in which DuckDB 1.3.2 wrote seconds as microseconds.
+**Cost.** Up to four comparisons and a hash per value, and 64 MiB for Bloom filters. A file with wrong statistics needs `--ignore-parquet-mismatch`. The known wrong ones of Polars, DuckDB and Arrow are skipped. Of 6,199 files from several versions of those and fastparquet, one is refused, in which DuckDB 1.3.2 wrote seconds as microseconds.

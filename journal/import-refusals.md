@@ -37,7 +37,7 @@ An offset in a column's name is compared with the zone whenever the zone's offse
 
 ## Parquet
 
-0.5.0 compared values with the file's statistics, Bloom filters and legacy types, in 330 lines with exceptions for particular writers. That stopped a little over half of the harmful bit flips in pages without checksums, and nearly all in the footer ([K11](bug-K11-damaged-parquet.md) has the counts). But it promised nothing, and refused intact files ([B72](bug-B72-parquetjs-refused.md), and any logical type newer than the library). It is deleted with its tests, so those flips import other values again, as does the one known file in which DuckDB 1.3.2 wrote seconds as microseconds. Page checksums and the check of page headers stay, because together they are exact.
+The importer compares values with the file's statistics, Bloom filters and legacy types, in 330 lines. That stops a little over half of the harmful bit flips in pages without checksums, and nearly all in the footer ([K11](bug-K11-damaged-parquet.md) has the counts). 33babf96 deleted those checks, because they promise nothing and have refused intact files ([B72](bug-B72-parquetjs-refused.md)). That was wrong: damaged files that 0.5.0 refused then imported other values with status 0, as did the known file in which DuckDB 1.3.2 wrote seconds as microseconds. A contradiction is decidable, and a refused intact file costs one flag, so the checks are back.
 
 ## Ends of intervals
 

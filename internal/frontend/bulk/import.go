@@ -75,6 +75,8 @@ type ImportOptions struct {
 	HasDecimalComma bool
 	// ShouldTrimQuoted removes the spaces around a CSV value also inside quotes.
 	ShouldTrimQuoted bool
+	// ShouldIgnoreParquetMismatch imports Parquet values that contradict the statistics or legacy types of their file.
+	ShouldIgnoreParquetMismatch bool
 	// ShouldSkipBadLines turns the error of a line into a warning.
 	ShouldSkipBadLines bool
 	// IsBulk ingests the rows as files, and records its progress in CheckpointDirectory.

@@ -39,8 +39,11 @@ type parquetSource struct {
 	names         []string
 	formatters    []valueFormatter
 	// timestampUnit is 0 unless each row is one cell, as in an export.
-	timestampUnit time.Duration
+	timestampUnit        time.Duration
+	shouldIgnoreMismatch bool
 
+	// checkers has an element for each of columns, which is nil until its first value.
+	checkers []*statisticsChecker
 	// columns read the last of openedGroupCount row groups, which ends at groupEndLine.
 	columns                                   []columnReader
 	openedGroupCount, lineCount, groupEndLine int
@@ -59,7 +62,7 @@ func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) err
 	if _, err := copied.ReadAt(magic, 0); err == nil && string(magic) == encryptedParquetMagic {
 		return errEncryptedParquet
 	}
-	var source parquetSource
+	source := parquetSource{shouldIgnoreMismatch: options.ShouldIgnoreParquetMismatch}
 	var schemaErr error
 	err = callParquet(func() (err error) {
 		if source.file, err = openParquetFile(copied, sizeBytes); err != nil {
@@ -89,7 +92,7 @@ func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) err
 // error does not wrap its cause, so that an early io.EOF is not taken for the end.
 func callParquet(call func() error) (err error) {
 	defer func() {
-		if cause := cmp.Or(recover(), any(err)); cause != nil {
+		if cause := cmp.Or(recover(), any(err)); cause != nil && !errors.Is(err, errParquetMismatch) {
 			err = fmt.Errorf("the input is not Parquet, or is damaged or incomplete: %.300q", fmt.Sprint(cause))
 		}
 	}()
@@ -114,6 +117,11 @@ func (s *parquetSource) readSchema(mayBeExport bool) error {
 	}
 	if err := checkColumnChunks(s.file.Metadata(), s.names); err != nil {
 		return err
+	}
+	if !s.shouldIgnoreMismatch {
+		if err := checkAnnotations(s.file); err != nil {
+			return fmt.Errorf("%w: %w", err, errParquetMismatch)
+		}
 	}
 	if !mayBeExport || !slices.Equal(s.names, slices.Concat(parquetCellSchema.Columns()...)) {
 		return nil
@@ -142,6 +150,9 @@ func (s *parquetSource) readChunk() (chunkOpener, int, error) {
 				if data, err = s.columns[columnIndex].readValues(values[:rowCount], data); err != nil {
 					return fmt.Errorf("column %.64s: %w", s.names[columnIndex], err)
 				}
+				if err := s.checkStatistics(columnIndex, values[:rowCount]); err != nil {
+					return fmt.Errorf("column %.64q, up to row %d: %s: %w", s.names[columnIndex], s.lineCount, err.Error(), errParquetMismatch)
+				}
 				for rowIndex, value := range values[:rowCount] {
 					rows[len(chunk.values)+rowIndex*columnCount+columnIndex] = value
 				}
@@ -161,6 +172,18 @@ func (s *parquetSource) readChunk() (chunkOpener, int, error) {
 	}, sizeBytes, err
 }
 
+func (s *parquetSource) checkStatistics(columnIndex int, values []parquet.Value) (err error) {
+	if s.shouldIgnoreMismatch {
+		return nil
+	}
+	if s.checkers[columnIndex] == nil {
+		if s.checkers[columnIndex], err = newStatisticsChecker(s.file, s.openedGroupCount-1, columnIndex); err != nil {
+			return err
+		}
+	}
+	return s.checkers[columnIndex].checkValues(values)
+}
+
 // advanceLines returns the number of rows to read next from columns, or 0 at the end of the file.
 func (s *parquetSource) advanceLines() (int, error) {
 	for groups := s.file.RowGroups(); s.lineCount >= s.groupEndLine; s.openedGroupCount++ {
@@ -175,6 +198,7 @@ func (s *parquetSource) advanceLines() (int, error) {
 			return 0, nil
 		}
 		s.columns, s.groupEndLine = openColumns(s.file, s.widened, s.openedGroupCount), s.lineCount+int(groups[s.openedGroupCount].NumRows())
+		s.checkers = make([]*statisticsChecker, len(s.columns))
 	}
 	rowCount := min(readRowCount, s.groupEndLine-s.lineCount)
 	s.lineCount += rowCount

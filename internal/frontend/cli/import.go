@@ -51,6 +51,7 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.BoolVar(&options.AcceptsDroppedVersions, "accept-dropped-versions", false, "import although a column has more timestamps than its family keeps")
 	flags.BoolVar(&options.HasDecimalComma, "decimal-comma", false, "store CSV values such as 1.234,5 as 1234.5")
 	flags.BoolVar(&options.ShouldTrimQuoted, "trim-quoted", false, "remove the spaces around CSV values also inside quotes")
+	flags.BoolVar(&options.ShouldIgnoreParquetMismatch, "ignore-parquet-mismatch", false, "import Parquet values that contradict the statistics or legacy types of their file")
 	flags.BoolVar(&options.ShouldSkipBadLines, "skip-bad-lines", false, "report each bad line and continue; the exit status is still 1")
 	flags.BoolVar(&options.IsBulk, "bulk", false, "ingest the sorted rows as files, splitting regions as needed; an interrupted run resumes")
 	flags.StringVar(&options.CheckpointDirectory, "checkpoint-dir", "", "`DIRECTORY` that records the progress of --bulk (default regiondb in the user's cache directory)")
