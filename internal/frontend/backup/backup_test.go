@@ -256,8 +256,10 @@ func TestWriteAfterARestoreFromALaterClockIsTheNewestVersion(t *testing.T) {
 		f.createBackup()
 		other := startCluster(f.T, f.store)
 		require.Greater(f, other.restoreRows(sourceName, RestoreOptions{})[0].Cells[0].Timestamp, time.Now().Add(time.Minute).UnixMicro())
-		other.writeRows(0, 1, 3)
+		other.writeRows(0, 2, 3)
 		require.Len(f, other.scanRows(sourceName)[0].GetValue("m", "q"), 3)
+		// The second row has no future cell, so its timestamp is the region's clock.
+		require.Greater(f, other.scanRows(sourceName)[1].Cells[0].Timestamp, time.Now().Add(time.Minute).UnixMicro())
 		other.requireRestoreFailure(sourceName, RestoreOptions{MayReplaceRows: true}, "ahead of cluster time")
 	})
 }
