@@ -29,8 +29,8 @@ var upgradeMutants = []mutant{
 		"coordinator", "NoLeaderOrServerActsBelow",
 	},
 	{
-		"no server registers below the oldest version",
+		"a server waits for the raise to the oldest version",
 		"server/start.go", "case err == nil && version >= clusterversion.Oldest:", "case err == nil && version > 0:",
-		"coordinator", "NoLeaderOrServerActsBelow",
+		"coordinator", "RaisedOnlyWhenEveryServerHasStopped",
 	},
 }
