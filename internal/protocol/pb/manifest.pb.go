@@ -54,19 +54,18 @@ type Manifest struct {
 	HasHeldRows bool `protobuf:"varint,13,opt,name=has_held_rows,json=hasHeldRows,proto3" json:"has_held_rows,omitempty"`
 	// The 16 committed uploads with the highest timestamps, in ascending order.
 	UploadReceipts []*UploadReceipt `protobuf:"bytes,14,rep,name=upload_receipts,json=uploadReceipts,proto3" json:"upload_receipts,omitempty"`
-	// The 8 restores of a range that began last, in ascending order. Needs cluster version 3.
+	// The 8 restores of a range that began last, in ascending order.
 	RestoreReceipts []*RestoreReceipt `protobuf:"bytes,15,rep,name=restore_receipts,json=restoreReceipts,proto3" json:"restore_receipts,omitempty"`
-	// Each clock repair increases it, at least to the clock that it sets back. Releases up to 0.4.0 ignore it.
+	// Each clock repair increases it, at least to the clock that it sets back.
 	ClockRepairMark int64 `protobuf:"varint,18,opt,name=clock_repair_mark,json=clockRepairMark,proto3" json:"clock_repair_mark,omitempty"`
 	// Issue times below request_floor of which the files and logs hold every id; sorted and disjoint.
-	// Needs cluster version 3.
 	UnusedRequestTimes []*IssueTimeRange `protobuf:"bytes,19,rep,name=unused_request_times,json=unusedRequestTimes,proto3" json:"unused_request_times,omitempty"`
 	// Unless it is set, the files need no id of those times.
 	HasRequestsBelowFloor bool `protobuf:"varint,21,opt,name=has_requests_below_floor,json=hasRequestsBelowFloor,proto3" json:"has_requests_below_floor,omitempty"`
 	// Only release 0.5.0 sets and reads it. The next commit clears it.
 	OpenClaims []byte `protobuf:"bytes,35,opt,name=open_claims,json=openClaims,proto3" json:"open_claims,omitempty"`
 	// In a snapshot part that was cut during a hold of expiry, the recorded start of that hold. The
-	// regions of a table with holds_expiry pass it on. Releases up to 0.4.0 ignore it.
+	// regions of a table with holds_expiry pass it on.
 	HoldTime int64 `protobuf:"varint,30,opt,name=hold_time,json=holdTime,proto3" json:"hold_time,omitempty"`
 	// Absent unless the table has had a change retention. In a snapshot part it starts at time_mark.
 	ChangeLog     *ChangeLog `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
@@ -269,7 +268,6 @@ type ChangeLog struct {
 	RetainedFrom  int64 `protobuf:"varint,7,opt,name=retained_from,json=retainedFrom,proto3" json:"retained_from,omitempty"`
 	RetainedUntil int64 `protobuf:"varint,8,opt,name=retained_until,json=retainedUntil,proto3" json:"retained_until,omitempty"`
 	// If the last of these sorted ranges contains loss_time, only positions in them are refused.
-	// Releases up to 0.4.0 ignore them.
 	LostTimes     []*IssueTimeRange `protobuf:"bytes,9,rep,name=lost_times,json=lostTimes,proto3" json:"lost_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
