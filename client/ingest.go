@@ -73,7 +73,6 @@ type ingestion struct {
 	// one with abortedTimestamp. That is zero if there is none.
 	abortedEnd        []byte
 	abortedTimestamp  int64
-	abortedBeginTime  time.Time
 	abortedRepairMark []byte
 	// stallTime is that of the first abort since the last commit.
 	stallTime time.Time
@@ -86,8 +85,7 @@ func (i *ingestion) sendRun() error {
 			// Smaller files commit even if regions change faster than a large one is sent.
 			i.limitBytes = max(i.open.sizeBytes/2, stepBytes)
 			if i.abortedTimestamp == 0 {
-				i.abortedEnd, i.abortedTimestamp, i.abortedBeginTime = i.open.keys.End, i.open.timestamp, i.open.beginTime
-				i.abortedRepairMark = i.open.clockRepairMark
+				i.abortedEnd, i.abortedTimestamp, i.abortedRepairMark = i.open.keys.End, i.open.timestamp, i.open.clockRepairMark
 			}
 			i.open.abortUpload()
 			i.open = nil
@@ -168,7 +166,7 @@ func (i *ingestion) openUpload(startKey []byte) (err error) {
 	if len(i.run.DeletedRanges) == 1 {
 		remainingDeletion = i.clipDeletedRanges(Range{Start: startKey})
 	}
-	i.open, err = i.table.beginUpload(i.ctx, startKey, remainingDeletion, i.abortedTimestamp, i.abortedBeginTime, i.abortedRepairMark)
+	i.open, err = i.table.beginUpload(i.ctx, startKey, remainingDeletion, i.abortedTimestamp, i.abortedRepairMark)
 	if err == nil {
 		i.open.keys = i.open.keys.Intersect(aborted)
 	}

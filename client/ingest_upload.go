@@ -53,9 +53,7 @@ type upload struct {
 	ctx       context.Context
 	id        uint64
 	timestamp int64
-	// Until the reply to the first step, timestamp and beginTime are those of the aborted upload, if any.
-	beginTime time.Time
-	// clockRepairMark is from that reply. A repetition sends it back.
+	// clockRepairMark is from the reply to the first step. A repetition sends it back.
 	clockRepairMark []byte
 	// keys.Start routes every step.
 	keys                     Range
@@ -71,19 +69,17 @@ type upload struct {
 }
 
 // beginUpload waits for its turn at a server that other uploads fill.
-// maxTimestamp is zero, or that of an aborted upload from abortedBeginTime, and bounds the upload's timestamp.
+// maxTimestamp is zero, or that of an aborted upload, and bounds the upload's timestamp.
 // remainingDeletion is the DeletedRanges of the request.
-func (t *Table) beginUpload(
-	ctx context.Context, startKey []byte, remainingDeletion []Range, maxTimestamp int64, abortedBeginTime time.Time, abortedRepairMark []byte,
-) (*upload, error) {
+func (t *Table) beginUpload(ctx context.Context, startKey []byte, remainingDeletion []Range, maxTimestamp int64, abortedRepairMark []byte) (*upload, error) {
 	for {
-		begun := &upload{table: t, ctx: ctx, id: t.writerToken, timestamp: maxTimestamp, beginTime: abortedBeginTime, keys: Range{Start: bytes.Clone(startKey)}}
+		begun := &upload{table: t, ctx: ctx, id: t.writerToken, keys: Range{Start: bytes.Clone(startKey)}}
 		err := begun.sendStep(clientrpc.IngestRequest{
 			Step: clientrpc.IngestBegin, ID: row.NewRequestID(time.UnixMicro(maxTimestamp)), DeletedRanges: castSlice[row.Range](remainingDeletion), Rows: abortedRepairMark,
 		}, nil)
 		if err == nil {
 			begun.id, begun.timestamp, begun.keys.End = begun.reply.UploadID, begun.reply.Timestamp, begun.reply.EndKey
-			begun.beginTime, begun.clockRepairMark = time.Now(), []byte(begun.reply.Reason)
+			begun.clockRepairMark = []byte(begun.reply.Reason)
 			return begun, nil
 		}
 		if !t.hasUnboundedUploadWait || !errors.Is(err, ErrOverloaded) || ctx.Err() != nil {
@@ -149,9 +145,6 @@ func (u *upload) sendStep(request clientrpc.IngestRequest, write *writeState) er
 	payload, _, err := u.table.sendRouted(u.ctx, rpc.MethodIngest, clientrpc.Target{Key: u.keys.Start}, write, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
 			request.Target = target
-			if request.Step == clientrpc.IngestBegin && u.timestamp != 0 {
-				request.Index = uint64(time.Since(u.beginTime).Microseconds())
-			}
 			if write != nil {
 				request.ID = write.getID(&u.table.client.requestIDs)
 			}

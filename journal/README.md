@@ -42,6 +42,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [A region's clock and its duplicate detection are types of their own](region-clock-and-dedup-types.md)
 - [Timestamps that hid writes, and restores that showed expired cells](hidden-writes.md)
 - [Cluster time](cluster-time.md)
+- [Cluster time still steps back](monotonic-time.md)
 - [Request ids that need no correct clock](request-ids.md)
 - [Raising a limit without restoring cells](schema-changes.md)
 

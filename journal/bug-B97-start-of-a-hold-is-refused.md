@@ -1,6 +1,6 @@
 # B97: a restore refuses the start of a hold of expiry
 
-Status: open. `TestInstantBeforeTheFirstBaseOfAHoldIsRestored` is expected to fail.
+Status: fixed.
 
 **Found by** an independent model reviewer, comparison of the changed tests with the promises.
 
@@ -10,6 +10,8 @@ Status: open. `TestInstantBeforeTheFirstBaseOfAHoldIsRestored` is expected to fa
 
 **Failed attempt.** The estimate from the last checkpoint of cluster time omitted or revived cells, which was L91.
 
-**Rejected, by reading the code.** A snapshot or backup from later in the same hold has those clocks, but a replay cannot apply them. While the cluster holds expiry, the leader limits an advance of the clone's clock to the recorded start of the hold, and the final restore raises an earlier clock to that start. A clock that stopped at any other time is then wrong again. Lifting both needs a new field that owners obey, a reply with each part's clock, and the splits since the base.
+**Fix.** A TTL clock does not move during a freeze, so any later snapshot or backup of that freeze has it. The replay repeats that snapshot's splits, and advances each region to its clock, or to the instant if that is earlier. The clone is marked as of that freeze, so the final restore leaves those clocks.
 
-**Remains.** That design. Without a later snapshot or backup, a fix needs a new kind of change, which earlier consumers cannot decode.
+**Tests.** `TestInstantBeforeTheFirstBaseOfAFreezeIsRestored`, `TestRestoreRepeatsAHoldOfExpiry`, and the [model's](monotonic-time.md) script with instants during an outage of the coordinators.
+
+**Limit.** If the freeze has no snapshot or backup at all, nothing records the clocks. The refusal then stays, as the manual says and `TestInstantOfAFreezeWithoutABaseIsExactOrRefused` asserts.

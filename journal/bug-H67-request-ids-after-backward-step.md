@@ -1,6 +1,6 @@
 # H67: range restores and writes with a caller's id failed after a backward step
 
-Status: open. The reported case is fixed. A caller's id is still refused, until cluster time has caught up, if the region has forgotten ids of that time.
+Status: limit. The reported case is fixed. A caller's id is refused until cluster time has caught up, if the region has forgotten ids of that time. A [time that never decreases](monotonic-time.md) would not change that.
 
 **Found by** an independent model tester, clocks.
 
@@ -10,7 +10,7 @@ Status: open. The reported case is fixed. A caller's id is still refused, until 
 
 **Fix.** A range restore needs no request id from cluster version 3 on. An owner remembers the issue times that its floor has passed without forgetting an id, which is what a step forwards leaves. It accepts a caller's id from those times once they are current again. From cluster version 3 on, the manifest has those times and the files keep their ids, so a later owner does the same. A standby or a merge keeps the times that both sides have not used.
 
-**Tests.** `TestCurrentRequestIDAppliesOnceAfterAStepForwardsAndBack`, `TestCurrentRequestIDIsAcceptedByANewOwnerAfterABackwardStep`, `TestMergedRegionKeepsOnlyTheTimesThatBothHaveNotUsed`. `TestNewRequestIDOfAForgottenTimeIsAcceptedAfterABackwardStep` shows what remains.
+**Tests.** `TestCurrentRequestIDAppliesOnceAfterAStepForwardsAndBack`, `TestCurrentRequestIDIsAcceptedByANewOwnerAfterABackwardStep`, `TestMergedRegionKeepsOnlyTheTimesThatBothHaveNotUsed`. `TestRequestIDOfAForgottenTimeIsRefusedAfterABackwardStep` asserts the refusal.
 
 **Cost.** About 20 bytes in a manifest for each minute-long pause of its writes in the last ten minutes.
 

@@ -9,3 +9,4 @@ Status: fixed.
 - **Test:** `TestClockRepairEndsAnUpload`; `TestLongUploadIsRepeatedWithoutAClockRepair` guards the other direction.
 - **Variant:** [L73](bug-L73-forward-step-hides-clock-repair.md).
 - **Cost:** such a repetition fails also if there was no repair.
+- **Since 0.6.0:** only the mark of L73 decides ([H143](bug-H143-upload-fails-after-backward-step.md)).

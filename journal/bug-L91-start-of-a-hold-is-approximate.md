@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The leader takes a base, and `backup --follow` a backup, when a hold begins. Their parts have each region's TTL clock, which a replay to an instant of that hold leaves as it is. So does every restore during the hold in which its part was cut (`Manifest.hold_time`). From an earlier base, a restore is refused if its target would retain a cell whose TTL had ended at the instant. [B93](bug-B93-latest-state-in-a-hold-is-refused.md) has the exception.
 
-**Tests.** `TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire`, `TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused`, `TestRestoresDuringAHoldHaveTheCellsThatWereAboutToExpire`.
+**Tests.** `TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire`, `TestInstantOfAFreezeWithoutABaseIsExactOrRefused`, `TestRestoresDuringAHoldHaveTheCellsThatWereAboutToExpire`.
 
 **Cost.** One more snapshot and backup for each hold, the refusal ([B97](bug-B97-start-of-a-hold-is-refused.md)), and a scan of the restored keys that decides it. `TestRestoreRepeatsAHoldOfExpiry` now needs a backup during its hold, and expects the refusal before it.
 

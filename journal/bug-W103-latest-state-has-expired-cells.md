@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** A region advances no TTL clock beyond cluster time. W100's check exempted every latest state, and every restore under the source's own TTLs.
 - **Fix:** A restore whose instant has such a cell is refused, also that of the latest state in its own cluster. So is the latest state with `--no-ttl` from a hold that has no backup. `--no-ttl --accept-expired-cells` asks for those cells, so every stored write stays restorable ([B93](bug-B93-latest-state-in-a-hold-is-refused.md)).
 - **Tests:** `TestLatestStateAfterABackwardStepHasNoCellThatExpiredBeforeIt`, `TestClusterWithAnEarlierTimeRefusesAStateWithAnExpiredCell`, `TestLatestStateWithoutTTLNeedsNoBackupOfItsHold`.
-- **Cost:** Those refusals, until cluster time has reached the instant, a scan that decides them, and one more flag. They include a latest state that would be exact, after the clocks of a hold were corrected ([B100](bug-B100-backups-after-corrected-clocks.md)): the watermark is as far ahead there. Release 0.5.0 exempted the source's own cluster for that case, which left this bug.
+- **Cost:** Those refusals, until cluster time has reached the instant, a scan that decides them, and one more flag. [B120](bug-B120-another-cluster-refuses-latest-state.md) exempts the corrected clocks of a freeze.
 - **Rejected, by reading the code:** Deleting the overdue cells would lose data in that same case. An exact restore needs each region's TTL clock in the segments, as [B97](bug-B97-start-of-a-hold-is-refused.md) does.

@@ -68,7 +68,7 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 		return nil, err
 	}
 	if restore.HoldsExpiry && a.tracker.getCatalog().GetTableByName(request.Table).GetHoldsExpiry() {
-		return &pb.RestoreResult{HoldsExpiry: true}, nil
+		return queryCluster(a.tracker, func(c clusterView) *pb.RestoreResult { return c.describeClone(resolved.SnapshotId, restore.FreezeTime) }), nil
 	}
 	return a.reportExpiredCells(ctx, request, resolved.SnapshotId, keys), nil
 }
@@ -179,12 +179,21 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		if err != nil {
 			return err
 		}
-		startKeys := make([][]byte, len(parts))
+		// After a backward step each part's change time stands still at a time of its own, and a cursor needs one start for all.
+		startKeys, changeTime := make([][]byte, len(parts)), int64(0)
+		for _, part := range parts {
+			changeTime = max(changeTime, part.Manifest.ChangeLog.GetTimeMark())
+		}
 		for index, part := range parts {
 			startKeys[index], parts[index].SnapshotPart = part.StartKey, proto.CloneOf(part.SnapshotPart)
 			parts[index].Manifest.AdvanceClock(table.GetRestoreTime(now))
+			if freezeTime := request.GetRestoreSnapshot().GetFreezeTime(); table.HoldsExpiry && freezeTime != 0 {
+				parts[index].Manifest.HoldTime = freezeTime
+			}
 			if manifest := parts[index].Manifest; table.Schema.GetChangeRetention() == 0 {
 				manifest.ChangeLog, manifest.Schema.ChangeRetentionMicroseconds = nil, 0
+			} else {
+				manifest.ChangeLog = &pb.ChangeLog{StartTime: changeTime, TimeMark: changeTime}
 			}
 		}
 		if !rewritesFiles {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
@@ -38,4 +39,27 @@ func (a *admin) advanceClocks(ctx context.Context, table *pb.Table, advance *pb.
 		})
 	}
 	return a.callOwners(ctx, table.Id, listRoutes, &pb.MaintainRegionsRequest{ClockAdvance: advance})
+}
+
+// describeClone returns the result of restoring the base of a replay. If the replay ends in the freeze of expiry
+// that began at freezeTime, and the base precedes that, the first snapshot of the freeze has the TTL clocks.
+// The snapshot of an imported backup is temporary, and does not identify its table.
+func (c clusterView) describeClone(baseID uint64, freezeTime int64) *pb.RestoreResult {
+	result, base := &pb.RestoreResult{HoldsExpiry: true}, c.Snapshots[baseID]
+	for _, part := range c.listParts(baseID) {
+		result.SnapshotFreezeTime = max(result.SnapshotFreezeTime, part.Manifest.HoldTime)
+	}
+	if freezeTime == 0 || base.GetIsTemporary() || result.SnapshotFreezeTime == freezeTime {
+		return result
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.Snapshots)) {
+		if snapshot := c.Snapshots[id]; snapshot.Table.Id == base.GetTable().GetId() && snapshot.State == pb.Snapshot_STATE_READY && result.FrozenClocks == nil {
+			var parts []*pb.SnapshotPart
+			for _, part := range c.listParts(id) {
+				parts = append(parts, part.SnapshotPart)
+			}
+			result.FrozenClocks = pb.ListFrozenClocks(parts, freezeTime)
+		}
+	}
+	return result
 }

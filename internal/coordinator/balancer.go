@@ -201,14 +201,13 @@ func (b *balancer) executePlannedSplit(route *pb.Route, byLoad bool) error {
 // isEmptied reports whether a region has lost all its rows. A region that never had one
 // was split off for rows to come.
 func isEmptied(manifest *pb.Manifest, report *pb.RegionReport) bool {
-	return manifest.HasHeldRows && report.MemtableBytes == 0 &&
-		!slices.ContainsFunc(manifest.Files, func(reference *pb.FileReference) bool { return !reference.HasOnlyRequests })
+	return manifest.HasHeldRows && report.MemtableBytes == 0 && !manifest.MayHaveRows()
 }
 
-// mayRefuseMerge reports whether a region has a TTL during a hold of expiry, a clock in the future, or
+// mayRefuseMerge reports whether a region has a clock in the future, or
 // unconfirmed times within the lifetime of its changes. Lost times from zero are of an accepted loss instead.
 func mayRefuseMerge(manifest *pb.Manifest, now *pb.ClockReading) bool {
 	discardTime := now.ClusterMicroseconds - manifest.Schema.GetChangeLifetime().Microseconds()
-	return now.IsExpiryHeld && manifest.Schema.HasTTL() || manifest.TimestampMark-now.ClusterMicroseconds > pb.MaxClockLead.Microseconds() ||
+	return manifest.TimestampMark-now.ClusterMicroseconds > pb.MaxClockLead.Microseconds() ||
 		slices.ContainsFunc(manifest.ChangeLog.GetLostTimes(), func(lost *pb.IssueTimeRange) bool { return lost.Start != 0 && lost.End > discardTime })
 }

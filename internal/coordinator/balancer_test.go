@@ -99,7 +99,7 @@ func TestBalancerMovesNoRegionForAMergeAfterADeclaration(t *testing.T) {
 	})
 }
 
-func TestBalancerMovesNoRegionForAMergeDuringAHoldOfExpiry(t *testing.T) {
+func TestBalancerMergesEmptiedRegionsWhileExpiryIsFrozen(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 6, func(t *testing.T, f *fixture) {
 		f.setLimits(1, 24*time.Hour)
 		f.writeFilesAndLog()
@@ -114,8 +114,7 @@ func TestBalancerMovesNoRegionForAMergeDuringAHoldOfExpiry(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.True(t, f.getStatus().IsExpiryHeld)
-		f.requireNoMoveOfEmptiedRegions()
-		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		require.NoError(t, f.table.DeleteRange(t.Context(), client.Range{}))
 		time.Sleep(3 * time.Minute)
 		require.Len(t, f.requireAllOpen(), 1)
 	})

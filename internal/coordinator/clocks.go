@@ -91,7 +91,7 @@ func (r *statusReporter) addClockStatus(status *pb.ClusterStatus, samples map[ui
 			checkWallClock(r.tracker.describeServers([]uint64{server.Server.Id}), sample.report.ClockErrorMicroseconds)
 			for _, tableID := range sample.report.FutureClockTableIds {
 				if table := r.tracker.getCatalog().GetTable(tableID); table.GetFollower() != nil {
-					addWarning("the copy %[1]s has regions whose clock is in the future, which holds their expiry; after its promotion, run: regiondb clock repair %[1]s", table.Name)
+					addWarning("the copy %[1]s has regions whose clock is in the future, which freezes their expiry; after its promotion, run: regiondb clock repair %[1]s", table.Name)
 				} else {
 					addWarning("table %[1]s has regions whose clock is in the future, which hides new writes; run: regiondb clock repair %[1]s", table.GetName())
 				}
@@ -105,7 +105,7 @@ func (r *statusReporter) addClockStatus(status *pb.ClusterStatus, samples map[ui
 	if steppedCount > len(r.config.Coordinators)/2 {
 		addWarning("cluster time does not follow a step of the coordinators' clocks; %s", advice)
 	} else if reading.IsExpiryHeld {
-		addWarning("expiry is held, because the clocks advanced by over %v while the cluster was stopped; %s", clustertime.MaxStep, advice)
+		addWarning("expiry is frozen, because the clocks advanced by over %v while the cluster was stopped; %s", clustertime.MaxStep, advice)
 	}
 	if r.timeKeeper.HasTiedClocks() {
 		addWarning("%s", clustertime.TiedClocksWarning)

@@ -65,7 +65,7 @@ func (l *leader) startRestoreBaseTasks(c clusterView, now *pb.ClockReading) {
 		age := time.Duration(clusterTime-newest.UnixMicroseconds) * time.Microsecond
 		if newest.Id > v3Revision && hasDefinition(newest, table) && age.Abs() < table.Schema.GetRestoreBaseInterval() {
 			// Only a base that was cut during a hold has the times at which the TTL clocks stopped.
-			hasRecentBase[tableID] = hasRecentBase[tableID] || !table.Schema.HasTTL() || newest.UnixMicroseconds >= now.GetHoldTime() || now.GetHoldTime() == clusterTime
+			hasRecentBase[tableID] = hasRecentBase[tableID] || !table.Schema.HasTTL() || newest.HoldTime == now.GetHoldTime() || now.GetHoldTime() == 0 || now.GetHoldTime() == clusterTime
 		}
 		for _, base := range selectUnneededBases(bases, c.Tables[tableID].Schema, clusterTime, isExpiryHeld, v3Revision) {
 			l.tasks.startTask("delete snapshot", base.Id, l.admin.deleteSnapshot)

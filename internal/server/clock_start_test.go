@@ -29,7 +29,7 @@ func TestServersBreakATieOfClocksAfterALongStop(t *testing.T) {
 		f.restartWithCoordinators(coordinatorNames[:2]...)
 		f.requireClusterTime(stopDuration)
 		require.Equal(t, rows, f.scanTable())
-		require.Contains(t, f.getClockWarnings(), "expiry is held")
+		require.Contains(t, f.getClockWarnings(), "expiry is frozen")
 	})
 }
 

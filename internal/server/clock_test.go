@@ -124,7 +124,7 @@ func TestFarStepAcrossFullRestartHoldsExpiry(t *testing.T) {
 			f.requireClusterTime(year)
 			require.NoError(t, f.table.Compact(t.Context()))
 			require.Equal(t, rows, f.scanTable())
-			require.Contains(t, f.getClockWarnings(), "expiry is held")
+			require.Contains(t, f.getClockWarnings(), "expiry is frozen")
 		}
 		require.NoError(t, f.client.ConfirmTime(t.Context()))
 		f.waitUntil("the old rows expire", func() bool { return slices.Equal(rows[:1], f.scanTable()) })

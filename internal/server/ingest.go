@@ -84,7 +84,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconn
 	}
 	ingestion.Guard = s.server.newWriterGuard(owned.route.TableId, begin.request.UploadID)
 	if abortedTimestamp := begin.request.ID.GetIssueTime(); abortedTimestamp > 0 {
-		err = ingestion.LimitTimestamp(abortedTimestamp, time.Duration(begin.request.Index)*time.Microsecond)
+		err = ingestion.LimitTimestamp(abortedTimestamp)
 		// The mark is absent if the client has a release up to 0.4.0.
 		if abortedMark, byteCount := binary.Varint(begin.request.Rows); byteCount > 0 && err == nil {
 			err = ingestion.CheckClockRepair(abortedMark)

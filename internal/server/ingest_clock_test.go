@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"errors"
 	"fmt"
 	"iter"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // ingestRowAround ingests row100, and calls interrupt during the first upload.
@@ -156,7 +154,6 @@ func TestRepeatedUploadDetectsOnlyARepairSinceItsBeginning(t *testing.T) {
 }
 
 func TestUploadIsRepeatedAfterClusterTimeHasCaughtUp(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("row100", "before"))
 		f.stepClocks(-20*time.Second, coordinatorNames...)
@@ -164,7 +161,6 @@ func TestUploadIsRepeatedAfterClusterTimeHasCaughtUp(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			require.NoError(t, regionChanges["move"](f))
 		})
-		openbug.RequireCorrect(t, !errors.Is(err, client.ErrInvalid), "Ingest failed without a clock repair: %v", err)
 		require.NoError(t, err)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -156,17 +157,12 @@ func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegion
 		if left.TableId != right.TableId || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey) {
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: they are not adjacent", left.RegionId, right.RegionId)
 		}
-		// Without cluster time no clock counts as in the future, and expiry counts as held.
+		// Without cluster time no clock counts as in the future, and expiry counts as frozen.
 		if !s.clusterTime.HasTime() {
 			return rpc.Errorf(rpc.CodeUnavailable, "merge regions %d and %d: no coordinator has sent cluster time yet", left.RegionId, right.RegionId)
 		}
 		if regions[0].HasFutureClock() || regions[1].HasFutureClock() {
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: the clock of one is in the future; run `regiondb clock repair` first",
-				left.RegionId, right.RegionId)
-		}
-		// The merged region would take the later TTL clock.
-		if _, isExpiryHeld := s.clusterTime.ReadTime(); isExpiryHeld && regions[0].GetManifest().Schema.HasTTL() {
-			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: they have a TTL, and expiry is held; check the time in `regiondb status`, and run `regiondb clock confirm` first",
 				left.RegionId, right.RegionId)
 		}
 		// The merged region would refuse the valid cursors of one region in the unconfirmed times of the other.
@@ -182,9 +178,26 @@ func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegion
 			route := deriveRoute(left, coalescedID, pb.RouteCause_ROUTE_CAUSE_MERGE)
 			route.EndKey, route.Epoch = right.EndKey, max(left.Epoch, right.Epoch)+1
 			manifest, err := region.CoalesceManifests(manifests[0], manifests[1])
+			if _, isExpiryFrozen := s.clusterTime.ReadTime(); err == nil && isExpiryFrozen && manifest.Schema.HasTTL() {
+				err = keepFrozenClock(manifest, manifests[0], manifests[1])
+			}
 			return []metastore.Region{{Route: route, Manifest: manifest}}, err
 		})
 	})
+}
+
+// keepFrozenClock gives merged the TTL clock of the region that has rows, so that no cell expires or returns.
+func keepFrozenClock(merged, left, right *pb.Manifest) error {
+	switch {
+	case !left.MayHaveRows():
+		merged.ExpiryLimit = max(right.GetExpiryTime(), 1)
+	case !right.MayHaveRows() || left.GetExpiryTime() == right.GetExpiryTime():
+		merged.ExpiryLimit = max(left.GetExpiryTime(), 1)
+	default:
+		return fmt.Errorf("merge regions %d and %d: both have rows, and their expiry is frozen at different times; "+
+			"check the time in `regiondb status`, and run `regiondb clock confirm` first: %w", left.RegionId, right.RegionId, region.ErrInvalid)
+	}
+	return nil
 }
 
 func deriveRoute(parent *pb.Route, regionID uint64, cause pb.RouteCause) *pb.Route {

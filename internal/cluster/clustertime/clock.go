@@ -52,6 +52,10 @@ func (e *estimate) addHold(reading *pb.ClockReading) {
 	e.isExpiryHeld, e.checkpointTime = e.isExpiryHeld || reading.IsExpiryHeld, max(e.checkpointTime, reading.CheckpointMicroseconds)
 }
 
+func (e *estimate) getReading() *pb.ClockReading {
+	return &pb.ClockReading{ClusterMicroseconds: addUptime(e.offset), IsExpiryHeld: e.isExpiryHeld, CheckpointMicroseconds: e.checkpointTime}
+}
+
 type slotReading struct {
 	bounds     offsetBounds
 	reading    *pb.ClockReading

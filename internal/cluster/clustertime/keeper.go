@@ -77,11 +77,11 @@ func (k *Keeper) Register(server *rpc.Server) {
 
 // ReadClock returns this coordinator's clocks. It does not block.
 func (k *Keeper) ReadClock() *pb.ClockReading {
-	reading := &pb.ClockReading{WallMicroseconds: k.config.Wall.GetMicroseconds()}
+	reading := &pb.ClockReading{}
 	if current := k.current.Load(); current != nil {
-		reading.ClusterMicroseconds, reading.IsExpiryHeld = addUptime(current.offset), current.isExpiryHeld
-		reading.CheckpointMicroseconds = current.checkpointTime
+		reading = current.getReading()
 	}
+	reading.WallMicroseconds = k.config.Wall.GetMicroseconds()
 	return reading
 }
 
@@ -235,6 +235,10 @@ func (k *Keeper) followWallClocks(ctx context.Context, walls offsetBounds) error
 		return err
 	}
 	if k.isConfirmed(target, current) {
+		// The checkpoint identifies a freeze, so the next one needs another. The next poll ends this one.
+		if current.isExpiryHeld && k.checkpointTime == current.checkpointTime {
+			return k.writeCheckpoint(ctx, addUptime(target), metastore.RequireRevision(checkpointKey, revision))
+		}
 		current = &estimate{offset: target}
 		k.setEstimate(current)
 	} else if current.isExpiryHeld {

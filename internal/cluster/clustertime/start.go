@@ -31,11 +31,11 @@ func (k *Keeper) learnTime(ctx context.Context) {
 			}
 			if addUptime(walls.upper) < k.checkpointTime { // The last time before the stop was up to one interval after the checkpoint.
 				lastOffset := learned.offset + checkpointInterval.Microseconds()
-				k.steps.addStep(newStep(lastOffset, learned.offset), addUptime(lastOffset))
+				k.steps.addStep(newStep(&estimate{offset: lastOffset}, learned.offset), addUptime(lastOffset))
 			}
 		}
 		if learned.isExpiryHeld {
-			k.config.Logger.Warn("expiry is held until `regiondb clock confirm`: the clocks are far past the last checkpoint of cluster time")
+			k.config.Logger.Warn("expiry is frozen until `regiondb clock confirm`: the clocks are far past the last checkpoint of cluster time")
 		}
 		k.current.Store(learned)
 		k.steps.lastPollTime = addUptime(learned.offset)

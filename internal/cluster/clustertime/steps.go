@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -37,11 +39,11 @@ type stepQueue struct {
 }
 
 // newStep returns nil if the offsets are too close for a step.
-func newStep(fromOffset, toOffset int64) *pb.TimeStep {
-	if size := toOffset - fromOffset; size >= -minBackwardStep.Microseconds() && size <= minForwardStep.Microseconds() {
+func newStep(from *estimate, toOffset int64) *pb.TimeStep {
+	if size := toOffset - from.offset; size >= -minBackwardStep.Microseconds() && size <= minForwardStep.Microseconds() {
 		return nil
 	}
-	return &pb.TimeStep{FromMicroseconds: addUptime(fromOffset), ToMicroseconds: addUptime(toOffset)}
+	return &pb.TimeStep{FromMicroseconds: addUptime(from.offset), ToMicroseconds: addUptime(toOffset), FreezeTime: from.getReading().GetHoldTime()}
 }
 
 // addStep ignores nil.
@@ -69,7 +71,7 @@ func (s observedStep) isSameStep(stored *pb.TimeStep) bool {
 
 // setEstimate replaces the estimate of a running keeper. The step is queued before any reading has it.
 func (k *Keeper) setEstimate(next *estimate) {
-	k.steps.addStep(newStep(k.current.Load().offset, next.offset), k.steps.lastPollTime)
+	k.steps.addStep(newStep(k.current.Load(), next.offset), k.steps.lastPollTime)
 	k.current.Store(next)
 	k.steps.lastPollTime = addUptime(next.offset)
 }
@@ -97,7 +99,7 @@ func (k *Keeper) storeStep(ctx context.Context, observed observedStep) error {
 			k.steps.lastID = log.Steps[index].Id
 			return nil
 		}
-		added := &pb.TimeStep{FromMicroseconds: observed.FromMicroseconds, ToMicroseconds: observed.ToMicroseconds}
+		added := proto.CloneOf(observed.TimeStep)
 		if added.Id, err = metastore.NewStore(k.config.Metastore).AllocateID(ctx); err == nil {
 			log.Steps = append(log.Steps[max(len(log.Steps)+1-maxStepCount, 0):], added)
 			revision, err = metastore.SwapRecord(ctx, k.config.Metastore, stepLogKey, revision, log)
@@ -123,7 +125,7 @@ func (k *Keeper) ListSteps(ctx context.Context, afterID uint64) ([]*pb.TimeStep,
 	}
 	if current != nil && hasMajority {
 		target := walls.clampOffset(current.offset)
-		if step := newStep(current.offset, target); step != nil && isWithin(current.offset, target, MaxStep) {
+		if step := newStep(current, target); step != nil && isWithin(current.offset, target, MaxStep) {
 			steps = append(steps, step)
 		}
 	}

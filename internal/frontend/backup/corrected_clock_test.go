@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestBackupsContinueAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
@@ -36,8 +34,7 @@ func TestBackupsContinueAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
 		require.Len(f, f.listObjects(completeDirectory), 1)
 		f.writeRows(1, 2, 10)
 		f.coverPastInstants()
-		f.requireRestoreFailure("latest", RestoreOptions{}, "--no-ttl --accept-expired-cells")
-		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})
+		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{})
 		require.NoError(f, err)
 		require.Equal(f, newest.ID, restored.ID)
 		require.Len(f, f.scanRows("latest"), rowCount)
@@ -46,7 +43,6 @@ func TestBackupsContinueAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
 }
 
 func TestAnotherClusterRestoresTheLatestStateAfterTheClocksOfAHoldAreCorrected(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithRetention(t, 24*time.Hour, func(f fixture) {
 		f.setSourceTTL(10 * time.Minute)
 		f.coverPastInstants()
@@ -59,7 +55,7 @@ func TestAnotherClusterRestoresTheLatestStateAfterTheClocksOfAHoldAreCorrected(t
 		standby := startCluster(f.T, f.store)
 		require.Equal(f, expected, standby.restoreRows("accepted", RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true}))
 		_, err := Restore(f.Context(), standby.client, "latest", f.store, RestoreOptions{})
-		openbug.RequireCorrect(f.T, err == nil, "the restore was refused: %v", err)
+		require.NoError(f, err)
 		require.Equal(f, expected, standby.scanRows("latest"))
 	})
 }
@@ -180,14 +176,13 @@ func TestPruneAfterABackwardStepDeletesTheSegmentsBeforeARenewedRetention(t *tes
 }
 
 func TestFollowStartsWithARetentionThatWasRenewedAfterABackwardStep(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithRetention(t, time.Hour, func(f fixture) {
 		f.followBackwardStep()
 		require.NoError(f, f.table.Drop(f.Context()))
 		require.NoError(f, f.table.Undrop(f.Context())) // It renews the retention.
 		f.createBackup()
 		err := f.startFollower(f.store, time.Hour)()
-		openbug.RequireCorrect(f.T, errors.Is(err, context.Canceled), "the command has ended: %v", err)
+		require.ErrorIs(f, err, context.Canceled)
 	})
 }
 

@@ -82,3 +82,32 @@ func (j *restoreJob) checkAmbiguousExpiry() error {
 	return fmt.Errorf("backup %s does not record whether it is from the current hold of expiry, so %d of its cells may have expired before that hold; "+
 		"pass --no-ttl to keep them, or repeat this after `regiondb clock confirm`; no table was changed", formatID(j.manifest), cellCount)
 }
+
+// findFrozenClocks precedes the import. If the replay ends in a freeze of expiry that the backup precedes, it
+// returns the TTL clocks in the first later backup of that freeze, if any, and marks the parts as of that freeze.
+func (j *restoreJob) findFrozenClocks(ctx context.Context) ([]*pb.FrozenClock, error) {
+	if j.replay == nil || j.mayLackHolds {
+		return nil, nil
+	}
+	freeze, isFrozen := consumer.FindExpiryHold(j.replay.expiryHolds, j.replay.instant)
+	if !isFrozen || pb.ListFrozenClocks(j.manifest.Parts, freeze.Start) != nil {
+		return nil, nil
+	}
+	manifests, err := listManifests(ctx, j.store, completeDirectory)
+	for _, stored := range manifests {
+		if stored.source != formatSource(j.manifest.ClusterId, j.manifest.Table.Name) || stored.id <= formatID(j.manifest) {
+			continue
+		}
+		later, err := readManifest(ctx, j.store, stored.Object)
+		if err != nil || later.Table.Id != j.manifest.Table.Id {
+			continue // Without the clocks, the replay refuses what depends on them.
+		}
+		if clocks := pb.ListFrozenClocks(later.Parts, freeze.Start); clocks != nil {
+			for _, part := range j.manifest.Parts {
+				part.Manifest.HoldTime = freeze.Start
+			}
+			return clocks, nil
+		}
+	}
+	return nil, err
+}

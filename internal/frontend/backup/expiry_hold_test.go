@@ -122,7 +122,10 @@ func TestReplayOnABackupThatIsDatedIntoALaterHoldIsRefused(t *testing.T) {
 	runWithRetention(t, 24*time.Hour, func(f fixture) {
 		f.expireRowsBetweenHolds()
 		f.coverPastInstants()
-		require.Len(f, f.listObjects(completeDirectory), 1)
+		backups := f.listObjects(completeDirectory)
+		require.Len(f, backups, 2)
+		require.Empty(f, f.restoreRows("exact", RestoreOptions{ShouldRemoveTTL: true}))
+		require.NoError(f, f.store.DeleteObject(f.Context(), backups[1].Name)) // Release 0.5.0 took no backup of the later hold.
 		for _, options := range []RestoreOptions{{}, {ShouldRemoveTTL: true}} {
 			_, err := Restore(f.Context(), f.client, "restored", f.store, options)
 			require.ErrorIs(f, err, pointintime.ErrNotCovered)

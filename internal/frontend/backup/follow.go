@@ -98,9 +98,10 @@ func (f *follower) fetchClusterTime(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, segmentInterval)
 	defer cancel()
 	now, err := consumer.GetClusterTime(ctx, f.cluster, f.tableName)
-	if f.hasLeader.Store(err == nil); err == nil {
+	if err == nil {
 		f.clusterTime.Store(&now)
 	}
+	f.hasLeader.Store(err == nil)
 }
 
 func describeFollowedTable(ctx context.Context, cluster *client.Client, tableName string) (client.TableInfo, error) {
@@ -291,6 +292,12 @@ func (f *follower) addBatch(batch *client.ChangeBatch) {
 
 // writeSegment uses a new name in each attempt. One that fails late leaves a branch of one segment.
 func (f *follower) writeSegment(ctx context.Context) error {
+	f.header.MaxExpiryTime = 0
+	if f.hasLeader.Load() && f.header.Cursor.GetWatermark()-f.clusterTime.Load().UnixMicroseconds > pb.MaxClockLead.Microseconds() {
+		if f.fetchClusterTime(ctx); f.hasLeader.Load() { // Only a time that follows the changes bounds their TTL clocks.
+			f.header.MaxExpiryTime = f.clusterTime.Load().MaxExpiryTime
+		}
+	}
 	if now := f.clusterTime.Load(); now != nil {
 		f.header.ClockSteps = consumer.UniteTimeRanges(append(f.header.ClockSteps, now.ClockSteps...))
 		f.header.SkippedTimes = consumer.UniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))

@@ -90,7 +90,8 @@ func (f *follower) precedesExpiryHold(newest *pb.BackupManifest) bool {
 		return false
 	}
 	hold, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
-	return isHeld && newest.UnixMicroseconds < hold.Start
+	// A leader's hold starts at its current time until that has passed the checkpoint's interval.
+	return isHeld && newest.Parts[0].Manifest.HoldTime != hold.Start && hold.Start < now.UnixMicroseconds
 }
 
 // isBackupMissing reports whether the location has lost newest and has no later backup of its

@@ -83,11 +83,17 @@ func checkRestoresOfHold(t *testing.T, hasBackupOfHold bool) {
 		confirmed := f.recordState()
 		f.coverPastInstants()
 		assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: confirmed.instant.Add(outageDuration)}))
+		standby, options := startCluster(f.T, f.store), RestoreOptions{At: beforeBackup.instant.Add(outageDuration), ShouldRemoveTTL: true}
 		if hasBackupOfHold {
 			assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: held.instant.Add(outageDuration), ShouldRemoveTTL: true}))
+			assert.Equal(f, held.rows, f.restoreAndPurge(options))
+			assert.Equal(f, held.rows, standby.restoreAndPurge(options))
+		} else {
+			for _, cluster := range []*client.Client{f.client, standby.client} {
+				_, err := Restore(f.Context(), cluster, "refused", f.store, options)
+				assert.ErrorIs(f, err, pointintime.ErrNotCovered)
+			}
 		}
-		_, err := Restore(f.Context(), f.client, "refused", f.store, RestoreOptions{At: beforeBackup.instant.Add(outageDuration), ShouldRemoveTTL: true})
-		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
 		staging, err := pointintime.Stage(f.Context(), f.client, sourceName, client.Range{}, held.instant.Add(outageDuration))
 		require.NoError(f, err)
 		assert.Equal(f, held.rows, f.scanRows(staging.Name))

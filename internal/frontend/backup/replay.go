@@ -28,6 +28,8 @@ type replay struct {
 	instant    int64
 	// expiryHolds are those of the last segment.
 	expiryHolds []client.TimeRange
+	// maxExpiryTime is that of the last segment in a restore of the latest state, and else zero.
+	maxExpiryTime int64
 	// requestedKeys are the restored keys if instant is a requested one, and else nil.
 	requestedKeys *client.Range
 	// definition is that of a requested instant, and else the newest one.
@@ -105,9 +107,9 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	if err != nil {
 		return err
 	}
-	r.instant = covered.last.watermark
+	r.instant, r.maxExpiryTime = covered.last.watermark, header.MaxExpiryTime
 	if !requested.IsZero() {
-		r.instant = requested.UnixMicro()
+		r.instant, r.maxExpiryTime = requested.UnixMicro(), 0
 	}
 	r.expiryHolds = header.ExpiryHolds
 	stepErr := pointintime.CheckClockSteps(header.ClockSteps, r.instant)

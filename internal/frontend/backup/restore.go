@@ -221,6 +221,10 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		if err := j.inferExpiryHolds(ctx); err != nil {
 			return err
 		}
+		frozenClocks, err := j.findFrozenClocks(ctx)
+		if err != nil {
+			return err
+		}
 		if err := j.importSnapshot(ctx, snapshot); err != nil {
 			return fmt.Errorf("backup %s: %w; no table was changed", formatID(j.manifest), err)
 		}
@@ -236,7 +240,7 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		}
 		times := pointintime.ReplayTimes{
 			BaseTime: j.getBaseTime(), Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds,
-			MayLackHolds: j.mayLackHolds, IsLocal: j.manifest.ClusterId == j.clusterID,
+			FrozenClocks: frozenClocks, MaxExpiryTime: j.replay.maxExpiryTime, MayLackHolds: j.mayLackHolds, IsLocal: j.manifest.ClusterId == j.clusterID,
 		}
 		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && options.At.IsZero() { // No other restore has every stored write.
 			times.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }

@@ -17,7 +17,9 @@ type ClusterTime struct {
 	ClockSteps, SkippedTimes []client.TimeRange
 	// ExpiryHolds are the intervals in which the TTL clocks did not advance. A current one ends at math.MaxInt64.
 	ExpiryHolds []client.TimeRange
-	v3Revision  uint64
+	// MaxExpiryTime bounds the TTL clocks that cluster time has given the table's regions.
+	MaxExpiryTime int64
+	v3Revision    uint64
 }
 
 // FollowsV3 reports whether the cluster's snapshot with snapshotID is known to be from cluster version 3 or later.
@@ -31,8 +33,10 @@ func GetClusterTime(ctx context.Context, cluster *client.Client, tableName strin
 	response, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_GetClusterTime{GetClusterTime: &pb.Empty{}}})
 	result := ClusterTime{UnixMicroseconds: response.GetClusterTime().GetUnixMicroseconds(), v3Revision: response.GetClusterTime().GetV3Revision()}
 	tolerance := pb.TimeStepTolerance.Microseconds()
+	result.MaxExpiryTime = result.UnixMicroseconds
 	for _, step := range response.GetClusterTime().GetSteps() {
 		if step.IsBackward() {
+			result.MaxExpiryTime = max(result.MaxExpiryTime, cmp.Or(step.FreezeTime, step.FromMicroseconds)+tolerance)
 			result.ClockSteps = append(result.ClockSteps, client.TimeRange{Start: step.ToMicroseconds - tolerance, End: step.FromMicroseconds + tolerance})
 		} else if start, end := step.FromMicroseconds+tolerance, step.ToMicroseconds-tolerance; start < end {
 			result.SkippedTimes = append(result.SkippedTimes, client.TimeRange{Start: start, End: end})

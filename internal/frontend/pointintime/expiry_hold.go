@@ -8,29 +8,46 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// In a hold of expiry, each region's TTL clock stops at a time of its own. Only a base that was
-// cut during the hold has those times.
+// In a hold of expiry, each region's TTL clock stops at a time of its own. Only a snapshot or
+// backup that was cut during the hold has those times.
 
 // estimateExpiryTime returns the source's TTL clock at the instant, or zero if each region keeps that of its base.
 func (s *Staging) estimateExpiryTime(ctx context.Context) (int64, error) {
 	if _, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant); isHeld {
 		return 0, nil
-	} else if !s.times.IsLocal { // Another cluster's TTL clocks have not stopped with those of this one.
-		return s.times.Instant, nil
+	}
+	expiryTime := min(s.times.Instant, cmp.Or(s.times.MaxExpiryTime, s.times.Instant))
+	if !s.times.IsLocal { // Another cluster's TTL clocks have not stopped with those of this one.
+		return expiryTime, nil
 	}
 	// A segment that was written without a leader does not show the current hold.
 	now, err := consumer.GetClusterTime(ctx, s.cluster, "")
 	hold, _ := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
-	return min(s.times.Instant, cmp.Or(hold.Start, s.times.Instant)), err
+	return min(expiryTime, cmp.Or(hold.Start, expiryTime)), err
+}
+
+// applyFrozenClocks advances each key range to its frozen TTL clock, or to the instant if its server was still running then.
+func (s *Staging) applyFrozenClocks(ctx context.Context) error {
+	var reports []consumer.FamilyReport
+	for _, frozen := range s.times.FrozenClocks {
+		if keys := row.Range(s.Keys).Intersect(row.Range{Start: frozen.StartKey, End: frozen.EndKey}); !keys.IsEmpty() {
+			reports = append(reports, consumer.FamilyReport{Keys: keys, ExpiryTime: min(frozen.ExpiryTime, s.times.Instant), HasExpiryTime: true})
+		}
+	}
+	if reports == nil {
+		return nil
+	}
+	return s.expireRanges(ctx, reports)
 }
 
 // isExpiryUnknown reports whether the clone may have cells that had expired at the instant.
 // isTTLRaised is set if the target retains cells for longer than the source did.
 func (s *Staging) isExpiryUnknown(isTTLRaised bool) bool {
-	hold, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
-	if isHeld && hold.Contains(s.times.BaseTime) {
+	_, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
+	if s.hasFrozenClocks {
 		// A base without a recorded hold may be from an earlier one whose clocks were ahead. The target's TTL then expires its cells.
 		return s.hasTTL() && s.times.MayLackHolds && isTTLRaised
 	}
@@ -64,8 +81,8 @@ func (s *Staging) checkUnknownExpiry(ctx context.Context, isTTLRaised bool) erro
 			"so it is unknown whether a cell of row %.64q had expired; restore a snapshot or backup itself; or %s", ErrNotCovered, key, remedy)
 	}
 	hold, _ := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
-	return fmt.Errorf("%w: expiry was held at that time, and no earlier snapshot or backup records whether a cell of row %.64q had expired before the hold; "+
-		"choose a time before %s, from the first snapshot or backup after that time on, or after `regiondb clock confirm`; or %s", ErrNotCovered, key, consumer.FormatTime(hold.Start), remedy)
+	return fmt.Errorf("%w: expiry was held at that time, and no snapshot or backup records whether a cell of row %.64q had expired before the hold; "+
+		"choose a time before %s, or after `regiondb clock confirm`; or %s", ErrNotCovered, key, consumer.FormatTime(hold.Start), remedy)
 }
 
 // checkUnrecordedRaise refuses a raise of a TTL at raiseTime whose TTL clock is unknown, if a cell depends on that.

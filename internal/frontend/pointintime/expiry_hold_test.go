@@ -11,7 +11,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // holdClockOffset is the lead of cluster time after holdExpiry.
@@ -164,13 +163,15 @@ func TestRaiseByAnEarlierReleaseIsRefusedIfACellWasDue(t *testing.T) {
 	})
 }
 
-func TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused(t *testing.T) {
+func TestInstantOfAFreezeWithoutABaseIsExactOrRefused(t *testing.T) {
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 80 * time.Second}}}))
 		f.putRow("row1", "v")
 		expected := f.scanRows(tableName, client.Range{})
 		beforeExpiry, afterExpiry := time.Now().Add(70*time.Second), time.Now().Add(90*time.Second)
-		f.holdExpiry(func() { time.Sleep(100 * time.Second) })
+		time.Sleep(5 * time.Second)
+		f.rejectsNewBases.Store(true)
+		f.holdExpiry(func() { time.Sleep(95 * time.Second) })
 		actual, err := f.restoreRows(beforeExpiry, client.RestoreOptions{ShouldRemoveTTL: true})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
@@ -200,15 +201,19 @@ func TestInstantDuringAHoldOutlastsLaterAlterations(t *testing.T) {
 	})
 }
 
-func TestInstantBeforeTheFirstBaseOfAHoldIsRestored(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestInstantBeforeTheFirstBaseOfAFreezeIsRestored(t *testing.T) {
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 80 * time.Second}}}))
-		f.putRow("row1", "v")
-		instant := time.Now().Add(90 * time.Second)
-		f.holdExpiry(func() { time.Sleep(100 * time.Second) })
-		_, err := f.restoreRows(instant, client.RestoreOptions{})
-		openbug.RequireCorrect(t, err == nil, "the restore was refused: %v", err)
+		f.putExpiringRows()
+		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("row2")))
+		// The TTL clocks stop before the recorded start of the freeze, which the restored table must not take.
+		time.Sleep(5 * time.Second)
+		f.rejectsNewBases.Store(true)
+		f.holdExpiry(func() {})
+		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		require.NoError(t, f.table.CreateSnapshot(t.Context(), "later"))
+		actual, err := f.restoreRows(instant, client.RestoreOptions{})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	})
 }
 
@@ -219,6 +224,7 @@ func (f *fixture) expireRowsBetweenHolds() {
 	f.holdExpiry(func() {})
 	require.NoError(f.t, f.table.CreateSnapshot(f.t.Context(), "held"))
 	f.omitsHoldTime.Store(false)
+	f.rejectsNewBases.Store(true) // Releases up to 0.5.0 took none in the later hold.
 	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
 		f.GetClock(name).SetOffset(0)
 	}

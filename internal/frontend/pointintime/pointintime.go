@@ -45,10 +45,11 @@ type Staging struct {
 	// ChangeCount changes were applied to the snapshot before the instant.
 	ChangeCount int
 	times       ReplayTimes
-	// No region advances its TTL clock beyond cluster time. isInstantAhead is set if that has stopped it before
-	// the instant, and unreachedRaiseTime, unless zero, is the last raise of a TTL before which it has.
-	isInstantAhead     bool
-	unreachedRaiseTime int64
+	// No region advances its TTL clock beyond cluster time. Unless zero, these are the source's TTL clocks
+	// that it has therefore not reached: at the instant, and at the last raise of a TTL.
+	unreachedExpiryTime, unreachedRaiseTime int64
+	// hasFrozenClocks is set if expiry was frozen at the instant, and the clone has the source's TTL clocks of that freeze.
+	hasFrozenClocks bool
 	// families are the clone's.
 	families     []client.Family
 	cluster      *client.Client

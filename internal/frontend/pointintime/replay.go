@@ -26,6 +26,11 @@ type ReplayTimes struct {
 	AttributeTime int64
 	// ExpiryHolds are those of consumer.ClusterTime.
 	ExpiryHolds []client.TimeRange
+	// FrozenClocks are nil, or from another base that was cut during the freeze of expiry that contains Instant.
+	// The leader supplies those of its own snapshots.
+	FrozenClocks []*pb.FrozenClock
+	// MaxExpiryTime, unless zero, bounds the TTL clocks at Instant. It is earlier if Instant is a watermark that a step has left ahead.
+	MaxExpiryTime int64
 	// MayLackHolds is set unless the base and the changes are known to be from cluster version 3 or later.
 	// Release 0.4.0 recorded no hold, neither in ExpiryHolds nor in a base.
 	MayLackHolds bool
@@ -51,10 +56,20 @@ func Replay(ctx context.Context, cluster *client.Client, baseName string, keys c
 
 func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.Seq2[[]client.Change, error]) error {
 	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true, HoldsExpiry: true, AttributeTime: s.times.AttributeTime}
-	_, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
+	freeze, isFrozen := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
+	if s.times.IsLocal && !s.times.MayLackHolds {
+		restore.FreezeTime = freeze.Start
+	}
+	response, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
 	if err != nil {
 		return fmt.Errorf("clone snapshot %q: %w", baseName, err)
 	}
+	if s.times.FrozenClocks == nil {
+		s.times.FrozenClocks = response.RestoreResult.GetFrozenClocks()
+	}
+	// Only its date shows the freeze of a base that records none.
+	baseFreezeTime := response.RestoreResult.GetSnapshotFreezeTime()
+	s.hasFrozenClocks = isFrozen && (s.times.FrozenClocks != nil || baseFreezeTime == freeze.Start || baseFreezeTime == 0 && freeze.Contains(s.times.BaseTime))
 	clone := s.cluster.Table(s.Name)
 	info, err := clone.Describe(ctx)
 	if err != nil {
@@ -80,7 +95,12 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 		return err
 	}
 	if s.hasTTL() {
-		if s.isInstantAhead, err = s.waitForClusterTime(ctx, expiryTime); err != nil {
+		if isAhead, err := s.waitForClusterTime(ctx, expiryTime); err != nil {
+			return err
+		} else if isAhead {
+			s.unreachedExpiryTime = expiryTime
+		}
+		if err := s.applyFrozenClocks(ctx); err != nil {
 			return err
 		}
 	}
@@ -142,11 +162,11 @@ func (s *Staging) hasTTL() bool {
 // checkLateClock refuses a restore that would retain cells which had expired by a time of the source that cluster time has not reached.
 func (s *Staging) checkLateClock(ctx context.Context) error {
 	sourceTime := s.unreachedRaiseTime
-	if sourceTime == 0 && s.isInstantAhead {
-		if key, err := s.findOverdueRow(ctx, s.times.Instant); key == nil {
+	if sourceTime == 0 && s.unreachedExpiryTime != 0 {
+		if key, err := s.findOverdueRow(ctx, s.unreachedExpiryTime); key == nil {
 			return err
 		}
-		sourceTime = s.times.Instant
+		sourceTime = s.unreachedExpiryTime
 	}
 	if sourceTime == 0 || s.acceptUnknownExpiry() {
 		return nil

@@ -106,3 +106,23 @@ func TestProtectedCopyCatchesUpAfterABackwardStep(t *testing.T) {
 		require.NotEmpty(f, copied.Cells, "the copy lags by over 30 s")
 	})
 }
+
+func TestCopyOutlastsAMergeOfATableThatWasUndroppedAfterABackwardStep(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.source.GetClock("coordinator-1").SetOffset(10 * time.Minute)
+		for _, key := range []string{"0", "4", "7"} { // Each region's change time stops at another time.
+			time.Sleep(3 * time.Second)
+			f.putRow(f.source.table, key, "ahead")
+		}
+		f.source.GetClock("coordinator-1").SetOffset(0)
+		time.Sleep(3 * time.Second)
+		require.NoError(f, f.source.table.Drop(f.Context()))
+		require.NoError(f, f.source.table.Undrop(f.Context()))
+		require.NoError(f, f.source.table.RepairClocks(f.Context()))
+		require.NoError(f, f.runOnce())
+		require.NoError(f, f.source.table.MergeRegion(f.Context(), []byte("0")))
+		f.putRow(f.source.table, "0", "merged")
+		require.NoError(f, f.runOnce())
+		require.Equal(f, "merged", string(f.scanRows(f.destination.table)[0].GetValue("a", "q")))
+	})
+}

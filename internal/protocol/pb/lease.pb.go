@@ -441,10 +441,10 @@ type TimeStep struct {
 	// Cluster time before and after the step.
 	FromMicroseconds int64 `protobuf:"varint,2,opt,name=from_microseconds,json=fromMicroseconds,proto3" json:"from_microseconds,omitempty"`
 	ToMicroseconds   int64 `protobuf:"varint,3,opt,name=to_microseconds,json=toMicroseconds,proto3" json:"to_microseconds,omitempty"`
-	// Expiry was frozen before the step, so no cell has expired by from_microseconds. Release 0.5.0 does not set it.
-	WasExpiryFrozen bool `protobuf:"varint,4,opt,name=was_expiry_frozen,json=wasExpiryFrozen,proto3" json:"was_expiry_frozen,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The start of the freeze of expiry in which the step began, or zero. Release 0.5.0 does not set it.
+	FreezeTime    int64 `protobuf:"varint,4,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimeStep) Reset() {
@@ -498,11 +498,11 @@ func (x *TimeStep) GetToMicroseconds() int64 {
 	return 0
 }
 
-func (x *TimeStep) GetWasExpiryFrozen() bool {
+func (x *TimeStep) GetFreezeTime() int64 {
 	if x != nil {
-		return x.WasExpiryFrozen
+		return x.FreezeTime
 	}
-	return false
+	return 0
 }
 
 // TimeStepLog is the value of the metastore key "cluster/time-steps", in the order of the ids.
@@ -869,12 +869,13 @@ const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\x14cluster_microseconds\x18\x01 \x01(\x03R\x13clusterMicroseconds\x12$\n" +
 	"\x0eis_expiry_held\x18\x02 \x01(\bR\fisExpiryHeld\x12+\n" +
 	"\x11wall_microseconds\x18\x03 \x01(\x03R\x10wallMicroseconds\x127\n" +
-	"\x17checkpoint_microseconds\x18\x04 \x01(\x03R\x16checkpointMicroseconds\"\x9c\x01\n" +
+	"\x17checkpoint_microseconds\x18\x04 \x01(\x03R\x16checkpointMicroseconds\"\x91\x01\n" +
 	"\bTimeStep\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11from_microseconds\x18\x02 \x01(\x03R\x10fromMicroseconds\x12'\n" +
-	"\x0fto_microseconds\x18\x03 \x01(\x03R\x0etoMicroseconds\x12*\n" +
-	"\x11was_expiry_frozen\x18\x04 \x01(\bR\x0fwasExpiryFrozen\":\n" +
+	"\x0fto_microseconds\x18\x03 \x01(\x03R\x0etoMicroseconds\x12\x1f\n" +
+	"\vfreeze_time\x18\x04 \x01(\x03R\n" +
+	"freezeTime\":\n" +
 	"\vTimeStepLog\x12+\n" +
 	"\x05steps\x18\x01 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\"=\n" +
 	"\x0eTimeCheckpoint\x12+\n" +

@@ -1,6 +1,10 @@
 package pb
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // MaxClockLead is how far a region's clock may be ahead of cluster time before it
 // counts as being in the future.
@@ -16,6 +20,16 @@ func (x *ClockReading) GetHoldTime() int64 {
 		return 0
 	}
 	return min(x.CheckpointMicroseconds+TimeCheckpointInterval.Microseconds(), x.ClusterMicroseconds)
+}
+
+// GetExpiryTime returns the TTL clock of the flushed records.
+func (x *Manifest) GetExpiryTime() int64 {
+	return min(x.TimestampMark, cmp.Or(x.ExpiryLimit, x.TimestampMark))
+}
+
+// MayHaveRows reports whether a file has more than request ids.
+func (x *Manifest) MayHaveRows() bool {
+	return slices.ContainsFunc(x.Files, func(reference *FileReference) bool { return !reference.HasOnlyRequests })
 }
 
 // AdvanceClock brings the manifest of a snapshot or a backup to now, so that a region that
@@ -65,4 +79,15 @@ func (x *Table) GetRestoreTime(now *ClockReading) *ClockReading {
 		return &ClockReading{ClusterMicroseconds: now.ClusterMicroseconds, IsExpiryHeld: true}
 	}
 	return now
+}
+
+// ListFrozenClocks returns the TTL clocks of parts, or nil unless all were cut during the freeze of expiry that began at freezeTime.
+func ListFrozenClocks(parts []*SnapshotPart, freezeTime int64) (clocks []*FrozenClock) {
+	for _, part := range parts {
+		if part.Manifest.HoldTime != freezeTime {
+			return nil
+		}
+		clocks = append(clocks, &FrozenClock{StartKey: part.StartKey, EndKey: part.EndKey, ExpiryTime: part.Manifest.GetExpiryTime()})
+	}
+	return clocks
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // writeDuringStep writes the row "step" while cluster time is lead ahead of startTime.
@@ -321,14 +321,16 @@ func TestMergedRegionKeepsOnlyTheTimesThatBothHaveNotUsed(t *testing.T) {
 	require.EqualExportedValues(t, []*pb.IssueTimeRange{{Start: 2 * unit, End: 4 * unit}, {Start: 5 * unit, End: 7 * unit}}, merged.UnusedRequestTimes)
 }
 
-func TestNewRequestIDOfAForgottenTimeIsAcceptedAfterABackwardStep(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestRequestIDOfAForgottenTimeIsRefusedAfterABackwardStep(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		require.NoError(h.t, h.submitMutation(newRequestID(startTime, 1), "r", appendValue("a")).err)
 		h.advanceTime(90 * time.Second)
 		h.clock.SetMicroseconds(startTime)
-		err := h.submitMutation(newRequestID(startTime, 2), "r", appendValue("b")).err
-		openbug.RequireCorrect(h.t, err == nil, "a current request id was refused: %v", err)
+		var stale *dedup.StaleRequestError
+		for _, number := range []uint64{1, 2} { // The region cannot tell the applied id from the new one.
+			require.ErrorAs(h.t, h.submitMutation(newRequestID(startTime, number), "r", appendValue("b")).err, &stale)
+		}
+		require.NoError(h.t, h.submitMutation(newRequestID(stale.RegionTime, 3), "r", appendValue("c")).err)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
@@ -121,12 +120,10 @@ func (i *Ingestion) exceedsMemory(limitPercent, exemptBytes int64) bool {
 func (i *Ingestion) GetTimestamp() int64 { return i.cellTimestamp }
 
 // LimitTimestamp lowers GetTimestamp to that of an aborted ingestion of the same rows, so that the
-// writes since its beginning stay newer. age is the time since then. It must precede AddRows.
-func (i *Ingestion) LimitTimestamp(abortedTimestamp int64, age time.Duration) error {
+// writes since its beginning stay newer. It must precede AddRows.
+func (i *Ingestion) LimitTimestamp(abortedTimestamp int64) error {
 	abortedTimestamp = row.RoundDown(abortedTimestamp, i.beginTime.Granularity)
-	// Once cluster time has reached a timestamp that was in the future, the clock no longer shows a repair.
-	clusterTime := i.beginTime.ClusterTime
-	if abortedTimestamp > i.cellTimestamp || abortedTimestamp <= clusterTime && regionclock.IsInFuture(abortedTimestamp+age.Microseconds(), clusterTime) {
+	if abortedTimestamp > i.cellTimestamp {
 		return errClockSetBack
 	}
 	i.cellTimestamp = abortedTimestamp

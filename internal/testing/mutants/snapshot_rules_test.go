@@ -80,7 +80,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"the coordinators record each step of cluster time",
-		"cluster/clustertime/steps.go", "k.steps.addStep(newStep(k.current.Load().offset, next.offset), k.steps.lastPollTime)", "",
+		"cluster/clustertime/steps.go", "k.steps.addStep(newStep(k.current.Load(), next.offset), k.steps.lastPollTime)", "",
 		"frontend/pointintime", "EachStepIsRecordedOnce",
 	},
 	{

@@ -144,7 +144,13 @@ func (m *model) confirmTime() {
 func (m *model) correctClocks() {
 	m.logAction("correct the clocks")
 	m.setOffset(m.unfrozenOffset)
-	m.confirmTime()
+	time.Sleep(2 * tolerance)
+	status, err := m.client.GetStatus(m.t.Context())
+	require.NoError(m.t, err)
+	if m.isFrozen = status.ExpiryHeld; m.isFrozen { // A freeze ends by itself only near the time of the stop.
+		m.confirmTime()
+	}
+	m.checkCells()
 }
 
 func (m *model) repairClocks() {

@@ -48,6 +48,33 @@ var scripts = map[string]func(*model){
 		m.splitAndMerge()
 		m.waitFor(ttl + time.Minute)
 	},
+	"an instant before the first snapshot of a freeze has each region's expiry": func(m *model) {
+		m.writeCells()
+		m.freezeExpiry(true, func() {
+			for range 4 {
+				m.waitFor(25 * time.Second)
+				m.recordInstant()
+			}
+		})
+		m.checkInstants()
+		m.confirmTime()
+	},
+	"a snapshot of an earlier freeze is no base of a later one": func(m *model) {
+		m.writeCells()
+		m.freezeExpiry(true, func() {})
+		m.correctClocks()
+		m.waitFor(2 * time.Minute)
+		m.freezeExpiry(true, func() {})
+		m.recordInstant()
+	},
+	"a freeze that follows another at once has its own expiry": func(m *model) {
+		m.writeCells()
+		m.freezeExpiry(true, func() {})
+		m.correctClocks()
+		m.waitFor(15 * time.Second)
+		m.freezeExpiry(true, func() {})
+		m.recordInstant()
+	},
 	"an instant of a freeze outlasts the confirmation": func(m *model) {
 		m.writeCells()
 		m.freezeExpiry(true, func() {})
@@ -72,7 +99,9 @@ func (m *model) runRandomAction(random *rand.Rand) {
 		m.writeCells, m.writeCells, m.recordInstant, m.recordInstant, m.splitAndMerge, m.compactTable, m.restartOwner, m.repairClocks, m.createTable,
 		func() { m.waitFor(drawDuration(2 * time.Minute)) },
 		func() { m.stepClocks(drawDuration(4*time.Minute) - 2*time.Minute) },
-		func() { m.freezeExpiry(random.IntN(2) == 0, func() { m.waitFor(drawDuration(90 * time.Second)) }) },
+		func() {
+			m.freezeExpiry(random.IntN(2) == 0, func() { m.waitFor(drawDuration(90 * time.Second)); m.recordInstant() })
+		},
 	}
 	if m.isFrozen {
 		actions = append(actions, m.confirmTime, m.correctClocks)

@@ -10,10 +10,9 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
-func TestRegionsWithATTLMergeOnlyAfterAHoldOfExpiry(t *testing.T) {
+func TestRegionsWithRowsAndATTLMergeOnlyAfterAFreezeOfExpiry(t *testing.T) {
 	runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
 		ctx, key, timestamp := t.Context(), []byte("backdated"), time.Now().UnixMicro()
 		require.NoError(t, f.table.SplitRegion(ctx, []byte("m")))
@@ -26,6 +25,7 @@ func TestRegionsWithATTLMergeOnlyAfterAHoldOfExpiry(t *testing.T) {
 		f.StartCoordinator("coordinator-1")
 		time.Sleep(10 * time.Second)
 		f.mutateRow(client.NewMutation(key).SetAt(family, qualifier, timestamp, []byte("v")))
+		f.mutateRow(newPut("x", "v"))
 
 		mergeErr := f.table.MergeRegion(ctx, key)
 		stored, err := f.table.Get(ctx, key, nil)
@@ -40,35 +40,35 @@ func TestRegionsWithATTLMergeOnlyAfterAHoldOfExpiry(t *testing.T) {
 	})
 }
 
-func TestEmptiedRegionWithATTLMergesDuringAHoldOfExpiry(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
-		ctx := t.Context()
-		require.NoError(t, f.client.SetSettings(ctx, client.Settings{}))
-		require.NoError(t, f.table.SplitRegion(ctx, []byte("m")))
-		require.NoError(t, f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: family, MaxVersions: 1, TTL: 24 * time.Hour}}}))
-		f.mutateRow(newPut("a", "v"))
-		f.mutateRow(newPut("x", "v"))
-		time.Sleep(time.Minute)
-		f.KillCoordinator("coordinator-1")
-		f.GetClock("coordinator-1").SetOffset(time.Hour)
-		f.StartCoordinator("coordinator-1")
-		time.Sleep(10 * time.Second)
-		status, err := f.client.GetStatus(ctx)
-		require.NoError(t, err)
-		require.True(t, status.ExpiryHeld)
-		require.NoError(t, f.table.DeleteRange(ctx, client.Range{End: []byte("m")}))
-		countRegions := func() int {
-			time.Sleep(2 * time.Minute)
-			regions, err := f.table.ListRegions(ctx)
-			require.NoError(t, err)
-			return len(regions)
-		}
-		regionCountDuringHold := countRegions()
-		require.NoError(t, f.client.ConfirmTime(ctx))
-		require.Equal(t, 1, countRegions())
-		openbug.RequireCorrect(t, regionCountDuringHold == 1, "the table had %d regions during the hold", regionCountDuringHold)
-	})
+func TestEmptiedRegionWithATTLMergesWhileExpiryIsFrozen(t *testing.T) {
+	for name, keys := range map[string]struct{ kept, deleted string }{"left": {"x", "a"}, "right": {"a", "x"}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
+				ctx, timestamp := t.Context(), time.Now().UnixMicro()
+				require.NoError(t, f.client.SetSettings(ctx, client.Settings{}))
+				require.NoError(t, f.table.SplitRegion(ctx, []byte("m")))
+				require.NoError(t, f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: family, MaxVersions: 1, TTL: 10 * time.Second}}}))
+				time.Sleep(15 * time.Second)
+				f.mutateRow(newPut(keys.deleted, "v")) // The TTL clock of the other, empty region stays behind.
+				time.Sleep(5 * time.Second)
+				f.KillCoordinator("coordinator-1")
+				f.GetClock("coordinator-1").SetOffset(time.Hour)
+				f.StartCoordinator("coordinator-1")
+				time.Sleep(10 * time.Second)
+				f.mutateRow(client.NewMutation([]byte(keys.kept)).SetAt(family, qualifier, timestamp, []byte("v")))
+				require.NoError(t, f.table.DeleteRange(ctx, client.Range{Start: []byte(keys.deleted), End: []byte(keys.deleted + "z")}))
+				require.NoError(t, f.table.Compact(ctx))
+				time.Sleep(2 * time.Minute)
+				regions, err := f.table.ListRegions(ctx)
+				require.NoError(t, err)
+				require.Len(t, regions, 1)
+				require.Equal(t, []string{keys.kept + "=v"}, f.scanTable())
+
+				require.NoError(t, f.client.ConfirmTime(ctx))
+				f.waitUntil("the row expires", func() bool { return len(f.scanTable()) == 0 })
+			})
+		})
+	}
 }
 
 // With an absent coordinator and clocks that disagree, cluster time starts 3 s after the regions have opened.
