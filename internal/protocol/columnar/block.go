@@ -1,0 +1,178 @@
+package columnar
+
+import (
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// MaxRowCount and MaxColumnCount bound a block. A set of columns is a uint64.
+	MaxRowCount    = 1024
+	MaxColumnCount = 64
+	// MaxDeltaBytes bounds the GetSize of a row.
+	MaxDeltaBytes = 24 << 10
+)
+
+// The state of a row is its row.Flags and these. A row with neither is plain: it has cells, one
+// version of each column and no tombstone.
+const (
+	// StateOpaque marks a row that is stored whole, and is absent from every column. Only a
+	// row.Delta describes it.
+	StateOpaque = 0x10
+	// StateEmpty marks a row with neither cells nor column tombstones, such as a row tombstone.
+	StateEmpty = 0x20
+
+	storedFlags = row.Complete | row.MultiVersion | row.MultiTimestamp
+)
+
+// The first byte of a column's header has these flags.
+const (
+	// hasFamily and hasOffsets are clear if the field is that of the previous column.
+	hasFamily = 1 << iota
+	hasOffsets
+)
+
+// Block is a view of one encoded block. It is not safe for concurrent use, and must not be copied.
+//
+// A method that fills an output takes the rows from start on, and they must be in the block.
+type Block struct {
+	Keys
+	// MinTimestamp and MaxTimestamp bound the timestamps of all cells. They are 0 without cells.
+	MinTimestamp, MaxTimestamp int64
+	// Columns are in ascending order.
+	Columns []Column
+
+	states     packedVector
+	timestamps vector
+	opaqueRows values
+	// ticks is empty, or has those of the rows from tickStart on.
+	ticks     []int64
+	tickStart int
+	value     []byte
+}
+
+// Column is one column of the plain rows of a block.
+type Column struct {
+	row.Column
+	values
+	// offsets are the cells' timestamps less their rows' lowest.
+	offsets packedVector
+	block   *Block
+}
+
+// Reset points b at the result of Writer.Finish, in a time that follows the number of columns.
+// After an error the block has no rows.
+func (b *Block) Reset(data []byte) error {
+	var input sectionReader
+	input.resetInput(data)
+	b.Keys.readHeader(&input, MaxRowCount)
+	b.MinTimestamp, b.ticks = int64(input.readUvarint()), b.ticks[:0]
+	b.MaxTimestamp = b.MinTimestamp + int64(input.readUvarint())
+	b.states.readHeader(&input, b.count, plainVectorFlags)
+	b.timestamps.readHeader(&input, b.count, 0)
+	b.opaqueRows.readHeader(&input, b.count, &zeroVector, plainVectorFlags)
+	b.Columns = resizeSlice(b.Columns, input.readCount(0, MaxColumnCount))
+	var family []byte
+	codes, offsets := &zeroVector, &zeroVector
+	for index := range b.Columns {
+		column, flags := &b.Columns[index], input.readByte()
+		if flags&hasFamily != 0 {
+			family = input.readBytes()
+		}
+		column.block, column.Family, column.Qualifier = b, family, input.readBytes()
+		if flags&hasOffsets != 0 {
+			column.offsets.readHeader(&input, b.count, plainVectorFlags)
+		} else {
+			column.offsets = *offsets
+		}
+		column.values.readHeader(&input, b.count, codes, 0)
+		codes, offsets = &column.codes, &column.offsets
+	}
+	err := input.finishSections("columnar block")
+	if err != nil {
+		b.count, b.runCount, b.Columns = 0, 0, b.Columns[:0]
+	}
+	return err
+}
+
+// GetEncoding returns the bytes given to Reset.
+func (b *Block) GetEncoding() []byte { return b.data }
+
+// FindColumn returns the column with that name, or nil.
+func (b *Block) FindColumn(name row.Column) *Column {
+	for index := range b.Columns {
+		if b.Columns[index].Compare(name) == 0 {
+			return &b.Columns[index]
+		}
+	}
+	return nil
+}
+
+// GetState returns the state of the row at index.
+func (b *Block) GetState(index int) int64 { return int64(b.states.get(b.data, index)) }
+
+// DecodeStates fills output with the states of rows.
+func (b *Block) DecodeStates(start int, output []int64) {
+	b.states.decodeRange(b.data, start, output, nil)
+}
+
+// IsPlainState reports whether a row with state is plain.
+func IsPlainState(state int64) bool { return state&(StateOpaque|StateEmpty) == 0 }
+
+// HasUniformState reports whether all rows are known to have the same state.
+func (b *Block) HasUniformState() bool { return b.states.isConstant() }
+
+func (b *Block) decodeVector(source *vector, start int, output []int64) {
+	if source.flags&hasTickSlope == 0 || len(output) == 0 {
+		source.decodeRange(b.data, start, output, nil)
+		return
+	}
+	if start < b.tickStart || start+len(output) > b.tickStart+len(b.ticks) {
+		b.ticks, b.tickStart = resizeSlice(b.ticks, len(output)), start
+		b.decodeTicks(start, b.ticks)
+	}
+	source.decodeRange(b.data, start, output, b.ticks[start-b.tickStart:])
+}
+
+// DecodeRowTimestamps fills output with the MinTimestamp of rows. That of a StateEmpty row is arbitrary.
+func (b *Block) DecodeRowTimestamps(start int, output []int64) {
+	b.decodeVector(&b.timestamps, start, output)
+}
+
+// HasOnlyNumbers reports whether every row of the block is known to have CodeNumber in this column.
+func (c *Column) HasOnlyNumbers() bool {
+	return c.codes.isConstant() && c.codes.base == CodeNumber && c.Kind != KindBytes
+}
+
+// DecodeCodes fills output with the codes of rows.
+func (c *Column) DecodeCodes(start int, output []int64) {
+	c.codes.decodeRange(c.block.data, start, output, nil)
+}
+
+// DecodeNumbers fills output with the numbers of rows. Only those of rows with CodeNumber mean anything.
+func (c *Column) DecodeNumbers(start int, output []int64) {
+	c.block.decodeVector(&c.numbers, start, output)
+}
+
+// GetString returns the value for a code from CodeFirstString on.
+func (c *Column) GetString(code int64) []byte { return c.getString(c.block.data, code) }
+
+// HasRowTimestamps reports whether every cell is known to have its row's MinTimestamp.
+func (c *Column) HasRowTimestamps() bool { return c.offsets.flags == 0 }
+
+// DecodeTimestamps fills output with the timestamps of the column's cells. That of a row with CodeAbsent is arbitrary.
+func (c *Column) DecodeTimestamps(start int, output []int64) {
+	c.block.DecodeRowTimestamps(start, output)
+	if c.HasRowTimestamps() {
+		return
+	}
+	var offsets [128]int64
+	for part := range slices.Chunk(output, len(offsets)) {
+		c.offsets.decodeRange(c.block.data, start, offsets[:len(part)], nil)
+		for index := range part {
+			part[index] += offsets[index]
+		}
+		start += len(part)
+	}
+}

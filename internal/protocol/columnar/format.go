@@ -1,0 +1,167 @@
+package columnar
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// Kind is how the values of a column map to numbers.
+type Kind uint8
+
+// The kinds. Their values are stored.
+const (
+	// KindBytes has no numbers.
+	KindBytes Kind = iota
+	// KindInteger is the low Length bytes of the number, big-endian.
+	KindInteger
+	// KindDecimal is the text of number / 10^Scale, with a minus sign if it is negative.
+	KindDecimal
+	// KindFloat is the big-endian IEEE 754 double float64(number) / 10^Scale.
+	KindFloat
+)
+
+// maxDigitCount digits always fit into an int64.
+const maxDigitCount = 18
+
+var powersOfTen = func() (powers [maxDigitCount + 1]int64) {
+	powers[0] = 1
+	for exponent := range maxDigitCount {
+		powers[exponent+1] = 10 * powers[exponent]
+	}
+	return powers
+}()
+
+// Format gives the bytes of a value from its number. The writer infers it for each column of each block.
+type Format struct {
+	Kind Kind
+	// Length is the bytes of a KindInteger, or the digits to which leading zeros pad the
+	// integer part of a KindDecimal.
+	Length uint8
+	Scale  uint8
+	// MinScale is the number of fraction digits of a KindDecimal below which trailing zeros are kept.
+	MinScale uint8
+}
+
+func (f *Format) readHeader(input *sectionReader, kind Kind) {
+	*f = Format{Kind: kind}
+	switch kind {
+	case KindInteger:
+		f.Length = uint8(input.readCount(1, 8))
+	case KindDecimal:
+		f.Length, f.Scale, f.MinScale = input.readByte(), input.readByte(), input.readByte()
+		input.require(f.Length > 0 && int(f.Length)+int(f.Scale) <= maxDigitCount && f.MinScale <= f.Scale)
+	case KindFloat:
+		f.Scale = uint8(input.readCount(0, maxDigitCount))
+	}
+}
+
+func (f Format) writeHeader(output *sectionWriter) {
+	switch f.Kind {
+	case KindInteger:
+		output.writeByte(f.Length)
+	case KindDecimal:
+		output.header = append(output.header, f.Length, f.Scale, f.MinScale)
+	case KindFloat:
+		output.writeByte(f.Scale)
+	}
+}
+
+// AppendValue appends the value that number stands for. It has at most 21 bytes.
+func (f Format) AppendValue(buffer []byte, number int64) []byte {
+	switch f.Kind {
+	case KindInteger:
+		return binary.BigEndian.AppendUint64(buffer, uint64(number)<<(64-8*f.Length))[:len(buffer)+int(f.Length)]
+	case KindDecimal:
+		return f.appendDecimal(buffer, number)
+	case KindFloat:
+		return binary.BigEndian.AppendUint64(buffer, convertToFloatBits(number, f.Scale))
+	default:
+		return buffer
+	}
+}
+
+func convertToFloatBits(number int64, scale uint8) uint64 {
+	return math.Float64bits(float64(number) / float64(powersOfTen[scale]))
+}
+
+func (f Format) appendDecimal(buffer []byte, number int64) []byte {
+	rest, scale := uint64(number), int(f.Scale)
+	if number < 0 {
+		buffer, rest = append(buffer, '-'), -rest
+	}
+	for scale > int(f.MinScale) && rest%10 == 0 {
+		rest, scale = rest/10, scale-1
+	}
+	digitCount := int(f.Length) + scale
+	for digitCount <= maxDigitCount && rest >= uint64(powersOfTen[digitCount]) {
+		digitCount++
+	}
+	start := len(buffer)
+	buffer = slices.Grow(buffer, digitCount+1)[:start+digitCount]
+	if scale > 0 {
+		buffer = buffer[:len(buffer)+1]
+		rest = putDigits(buffer[len(buffer)-scale:], rest)
+		buffer[len(buffer)-scale-1] = '.'
+	}
+	putDigits(buffer[start:start+digitCount-scale], rest)
+	return buffer
+}
+
+var digitPairs = func() (pairs [100]uint16) {
+	for number := range uint16(len(pairs)) {
+		pairs[number] = ('0' + number/10) | ('0'+number%10)<<8
+	}
+	return pairs
+}()
+
+// putDigits fills digits with the low digits of number, and returns the others.
+func putDigits(digits []byte, number uint64) uint64 {
+	for ; len(digits) >= 2; digits, number = digits[:len(digits)-2], number/100 {
+		binary.LittleEndian.PutUint16(digits[len(digits)-2:], digitPairs[number%100])
+	}
+	if len(digits) == 1 {
+		digits[0] = byte('0' + number%10)
+		return number / 10
+	}
+	return number
+}
+
+// decimalShape is the spelling of a decimal number. Its integerDigits is 0 for any other text.
+type decimalShape struct {
+	integerDigits, scale            uint8
+	hasLeadingZero, hasTrailingZero bool
+}
+
+// parseDecimal returns the digits of text as one number.
+func parseDecimal(text []byte) (coefficient int64, shape decimalShape) {
+	isNegative := len(text) > 0 && text[0] == '-'
+	if isNegative {
+		text = text[1:]
+	}
+	point, scale := len(text), 0
+	for index, character := range text {
+		switch {
+		case character-'0' <= 9:
+			coefficient = 10*coefficient + int64(character-'0')
+		case character == '.' && scale == 0 && index+1 < len(text):
+			point, scale = index, len(text)-index-1
+		default:
+			return 0, shape
+		}
+	}
+	if point == 0 || point+scale > maxDigitCount || isNegative && coefficient == 0 {
+		return 0, shape
+	}
+	if isNegative {
+		coefficient = -coefficient
+	}
+	return coefficient, decimalShape{uint8(point), uint8(scale), point > 1 && text[0] == '0', scale > 0 && text[len(text)-1] == '0'}
+}
+
+// hasShape reports whether AppendValue spells a number in that shape.
+func (f Format) hasShape(shape decimalShape) bool {
+	return (shape.integerDigits == f.Length || shape.integerDigits > f.Length && !shape.hasLeadingZero) &&
+		(shape.scale == f.MinScale || shape.scale > f.MinScale && !shape.hasTrailingZero) &&
+		shape.scale <= f.Scale && shape.integerDigits+f.Scale <= maxDigitCount
+}

@@ -1,0 +1,252 @@
+package columnar
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+	"sort"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// MaxRunCount bounds the runs of a Keys.
+	MaxRunCount = 1 << 16
+	maxKeyCount = 1 << 30
+)
+
+// Run is consecutive keys that share a prefix, and whose suffixes are an arithmetic progression.
+// Consecutive runs may have the same prefix.
+type Run struct {
+	// The run has the keys at the indexes [Start, End).
+	Start, End  int
+	First, Step uint64
+	Format      SuffixFormat
+}
+
+// GetSuffix returns the number that ends the key at index.
+func (r *Run) GetSuffix(index int) uint64 { return r.First + r.Step*uint64(index-r.Start) }
+
+// Keys is a view of ascending keys, stored as runs. It is not safe for concurrent use.
+//
+// The prefix of a run is sharedPrefix, its middle and its tail. A suffix is origin + unit × tick.
+type Keys struct {
+	data, sharedPrefix                     []byte
+	count, runCount                        int
+	origin, unit                           uint64
+	starts, formats, firstTicks, stepTicks packedVector
+	middles, tails                         values
+
+	// run is empty or the run at runIndex, and prefix is its prefix.
+	run                 Run
+	runIndex            int
+	firstTick, stepTick int64
+	prefix              []byte
+}
+
+// Reset points k at the result of KeyWriter.Finish, in a time that does not depend on the number of keys.
+func (k *Keys) Reset(data []byte) error {
+	var input sectionReader
+	input.resetInput(data)
+	k.readHeader(&input, maxKeyCount)
+	err := input.finishSections("key runs")
+	if err != nil {
+		k.count, k.runCount = 0, 0
+	}
+	return err
+}
+
+func (k *Keys) readHeader(input *sectionReader, maxCount int) {
+	k.data, k.run.End, k.count = input.data, 0, input.readCount(1, maxCount)
+	k.runCount, k.sharedPrefix = input.readCount(1, min(k.count, MaxRunCount)), input.readBytes()
+	k.origin, k.unit = input.readUvarint(), input.readUvarint()
+	k.starts.readHeader(input, k.runCount, plainVectorFlags)
+	k.formats.readHeader(input, k.runCount, plainVectorFlags)
+	k.firstTicks.readHeader(input, k.runCount, plainVectorFlags)
+	k.stepTicks.readHeader(input, k.runCount, plainVectorFlags)
+	k.middles.readHeader(input, k.runCount, &zeroVector, plainVectorFlags)
+	k.tails.readHeader(input, k.runCount, &zeroVector, plainVectorFlags)
+}
+
+// GetCount returns the number of keys, which is that of a block's rows.
+func (k *Keys) GetCount() int { return k.count }
+
+// GetRunCount returns the number of runs.
+func (k *Keys) GetRunCount() int { return k.runCount }
+
+// getRunStart also takes the run count, for the end of the last run.
+func (k *Keys) getRunStart(runIndex int) int {
+	switch runIndex {
+	case 0:
+		return 0
+	case k.runCount:
+		return k.count
+	}
+	return int(min(k.starts.get(k.data, runIndex), uint64(k.count)))
+}
+
+func (k *Keys) getFormat(runIndex int) SuffixFormat {
+	return SuffixFormat(min(k.formats.get(k.data, runIndex), uint64(spacedTimeSuffix)))
+}
+
+// GetRun returns the run at runIndex.
+func (k *Keys) GetRun(runIndex int) Run {
+	start := k.getRunStart(runIndex)
+	return Run{
+		Start: start, End: max(start, k.getRunStart(runIndex+1)), Format: k.getFormat(runIndex),
+		First: k.origin + k.unit*k.firstTicks.get(k.data, runIndex), Step: k.unit * k.stepTicks.get(k.data, runIndex),
+	}
+}
+
+// FindRun returns the index of the run that has the key at index.
+func (k *Keys) FindRun(index int) int {
+	low, high := 0, k.runCount-1
+	for low < high {
+		if middle := (low + high + 1) / 2; k.getRunStart(middle) <= index {
+			low = middle
+		} else {
+			high = middle - 1
+		}
+	}
+	return low
+}
+
+// maxNumberBytes is room for any result of Format.AppendValue or SuffixFormat.AppendSuffix.
+const maxNumberBytes = 24
+
+// AppendPrefix appends the prefix of the run at runIndex.
+func (k *Keys) AppendPrefix(buffer []byte, runIndex int) []byte {
+	var scratch [maxNumberBytes]byte
+	buffer = append(append(buffer, k.sharedPrefix...), k.middles.getValue(scratch[:], k.data, runIndex)...)
+	return append(buffer, k.tails.getValue(scratch[:], k.data, runIndex)...)
+}
+
+// enterRun sets run to the one that has index.
+func (k *Keys) enterRun(index int) {
+	if index >= k.run.Start && index < k.run.End {
+		return
+	}
+	if k.run.End > 0 && index == k.run.End {
+		k.runIndex++
+	} else {
+		k.runIndex = k.FindRun(index)
+	}
+	k.runIndex = min(k.runIndex, k.runCount-1)
+	k.run, k.prefix = k.GetRun(k.runIndex), k.AppendPrefix(k.prefix[:0], k.runIndex)
+	k.firstTick, k.stepTick = int64(k.firstTicks.get(k.data, k.runIndex)), int64(k.stepTicks.get(k.data, k.runIndex))
+}
+
+// AppendKey appends the key at index. It is fastest for ascending indexes.
+func (k *Keys) AppendKey(buffer []byte, index int) []byte {
+	k.enterRun(index)
+	return k.run.Format.AppendSuffix(append(buffer, k.prefix...), k.run.GetSuffix(index))
+}
+
+func (k *Keys) getTick(index int) int64 {
+	k.enterRun(index)
+	return k.firstTick + k.stepTick*int64(index-k.run.Start)
+}
+
+// decodeTicks fills output with the ticks of the keys from start on.
+func (k *Keys) decodeTicks(start int, output []int64) {
+	runIndex := k.FindRun(start)
+	for index, runStart := start, k.getRunStart(runIndex); index < start+len(output); runIndex++ {
+		runEnd, step := k.getRunStart(runIndex+1), int64(k.stepTicks.get(k.data, runIndex))
+		tick := int64(k.firstTicks.get(k.data, runIndex)) + step*int64(index-runStart)
+		for end := min(runEnd, start+len(output)); index < end; index, tick = index+1, tick+step {
+			output[index-start] = tick
+		}
+		runStart = runEnd
+	}
+}
+
+// DecodeSuffixes fills output with the suffixes of the keys from start on. That of a key with NoSuffix is arbitrary.
+func (k *Keys) DecodeSuffixes(start int, output []int64) {
+	k.decodeTicks(start, output)
+	for index, tick := range output {
+		output[index] = int64(k.origin) + int64(k.unit)*tick
+	}
+}
+
+// comparePart orders part and the same length of key. If they are equal, it returns the rest of key.
+func comparePart(part, key []byte) (order int, rest []byte) {
+	length := min(len(part), len(key))
+	return bytes.Compare(part, key[:length]), key[length:]
+}
+
+// comparePrefix is comparePart for a run's prefix and a key, both without sharedPrefix.
+func (k *Keys) comparePrefix(runIndex int, key []byte) (order int, rest []byte) {
+	var scratch [maxNumberBytes]byte
+	if order, rest = comparePart(k.middles.getValue(scratch[:], k.data, runIndex), key); order != 0 {
+		return order, nil
+	}
+	return comparePart(k.tails.getValue(scratch[:], k.data, runIndex), rest)
+}
+
+func compareSuffix(format SuffixFormat, number uint64, suffix []byte) int {
+	var scratch [maxNumberBytes]byte
+	return bytes.Compare(format.AppendSuffix(scratch[:0], number), suffix)
+}
+
+// Search returns the index of the first key at or above key, or the count, and whether that is key.
+func (k *Keys) Search(key []byte) (index int, isFound bool) {
+	order, key := comparePart(k.sharedPrefix, key)
+	if order > 0 {
+		return 0, false
+	}
+	if order < 0 {
+		return k.count, false
+	}
+	// This finds the last run that does not start above key, or the first run.
+	low, high := 0, k.runCount-1
+	for low < high {
+		middle := (low + high + 1) / 2
+		order, suffix := k.comparePrefix(middle, key)
+		if order == 0 {
+			order = compareSuffix(k.getFormat(middle), k.origin+k.unit*k.firstTicks.get(k.data, middle), suffix)
+		}
+		if order <= 0 {
+			low = middle
+		} else {
+			high = middle - 1
+		}
+	}
+	run := k.GetRun(low)
+	order, suffix := k.comparePrefix(low, key)
+	switch {
+	case order > 0:
+		return run.Start, false
+	case order < 0:
+		return run.End, false
+	}
+	return run.searchSuffix(suffix)
+}
+
+func (r *Run) searchSuffix(suffix []byte) (index int, isFound bool) {
+	number, isValid := r.Format.parseSuffix(suffix)
+	switch {
+	case !isValid:
+		return r.Start + sort.Search(r.End-r.Start, func(distance int) bool { return compareSuffix(r.Format, r.GetSuffix(r.Start+distance), suffix) > 0 }), false
+	case r.Format == NoSuffix || number <= r.First:
+		return r.Start, r.Start < r.End && (r.Format == NoSuffix || number == r.First)
+	}
+	index = r.Start + int(min((number-r.First-1)/max(r.Step, 1)+1, uint64(r.End-r.Start)))
+	return index, index < r.End && r.GetSuffix(index) == number
+}
+
+// Validate checks, in a time that follows the number of runs, that the keys are valid and ascend.
+func (k *Keys) Validate() error {
+	var previous, key []byte
+	for runIndex := range k.runCount {
+		run := k.GetRun(runIndex)
+		overflow, distance := bits.Mul64(run.Step, uint64(run.End-run.Start-1))
+		last, carry := bits.Add64(run.First, distance, 0)
+		isInRange := run.Format == NoSuffix && run.End == run.Start+1 || overflow == 0 && carry == 0 && last <= run.Format.getMaxNumber()
+		key = run.Format.AppendSuffix(k.AppendPrefix(key[:0], runIndex), run.First)
+		if run.Start == run.End || run.End > run.Start+1 && run.Step == 0 || !isInRange || len(key) > row.MaxKeyBytes || bytes.Compare(previous, key) >= 0 {
+			return fmt.Errorf("key run %d starts at %.64q and is %+v, expected ascending keys of 1 to %d bytes: %w", runIndex, key, run, row.MaxKeyBytes, row.ErrMalformed)
+		}
+		previous = run.Format.AppendSuffix(k.AppendPrefix(previous[:0], runIndex), last)
+	}
+	return nil
+}

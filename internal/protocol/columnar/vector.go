@@ -1,0 +1,279 @@
+package columnar
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// The flags in the first byte of a vector's header.
+const (
+	hasBase = 1 << iota
+	hasWidth
+	hasScale
+	hasIndexSlope
+	hasTickSlope
+	hasPatchList
+	hasPatchBitmap
+	hasDeltas
+)
+
+const (
+	// checkpointInterval bounds the deltas that the decoding of one element adds.
+	checkpointInterval = 32
+	// maxPackedWidth is the widest field that one unaligned load holds. Wider fields take 64 bits.
+	maxPackedWidth = 56
+	// slopeFractionBits is the binary precision of a slope.
+	slopeFractionBits = 8
+)
+
+// packedVector is a sequence of integers with random access. Modulo 2⁶⁴, an element is
+//
+//	base + scale × (slope × x >> slopeFractionBits + low + (highBase + high) << width)
+//
+// where x is the element's index or its row's tick. Only the elements that are patched have
+// the last term. A list of indexes or a bitmap marks them.
+type packedVector struct {
+	base, scale, slope, highBase                  uint64
+	patchCount, lowOffset, markOffset, highOffset uint32
+	flags, width, highWidth                       uint8
+}
+
+func getPackedBytes(count int, width uint8) int { return (count*int(width) + 7) / 8 }
+
+func (r *sectionReader) readWidth() uint8 {
+	width := r.readByte()
+	r.require(width <= maxPackedWidth || width == 64)
+	return width
+}
+
+// readHeader refuses the flags in forbiddenFlags.
+func (p *packedVector) readHeader(input *sectionReader, count int, forbiddenFlags byte) {
+	flags := input.readByte()
+	p.flags, p.base, p.scale, p.slope, p.width, p.patchCount = flags, 0, 1, 0, 0, 0
+	if flags&hasBase != 0 {
+		p.base = input.readVarint()
+	}
+	if flags <= hasBase {
+		return
+	}
+	input.require(flags&forbiddenFlags == 0 && flags&(hasPatchList|hasPatchBitmap) != hasPatchList|hasPatchBitmap &&
+		flags&(hasDeltas|hasTickSlope) != hasDeltas|hasTickSlope)
+	if flags&hasWidth != 0 {
+		p.width = input.readWidth()
+		p.lowOffset = input.takePayload(getPackedBytes(count, p.width))
+	}
+	if flags&hasScale != 0 {
+		p.scale = input.readUvarint()
+	}
+	if flags&(hasIndexSlope|hasTickSlope) != 0 {
+		p.slope = input.readVarint()
+	}
+	if flags&(hasPatchList|hasPatchBitmap) != 0 {
+		patchCount := input.readCount(1, count)
+		markBytes := 2 * patchCount
+		if flags&hasPatchBitmap != 0 {
+			markBytes = getPackedBytes(count, 1)
+		}
+		p.patchCount, p.highWidth, p.highBase = uint32(patchCount), input.readWidth(), input.readVarint()
+		p.markOffset = input.takePayload(markBytes)
+		p.highOffset = input.takePayload(getPackedBytes(patchCount, p.highWidth))
+	}
+}
+
+func (p *packedVector) isConstant() bool { return p.flags <= hasBase }
+
+func loadBits(data []byte, offset uint32, index int, width uint8) uint64 {
+	bit := uint(index) * uint(width)
+	return binary.LittleEndian.Uint64(data[uint(offset)+bit>>3:]) >> (bit & 7) & (1<<width - 1)
+}
+
+func applySlope(slope, x uint64) uint64 { return uint64(int64(slope*x) >> slopeFractionBits) }
+
+func (p *packedVector) getPatchIndex(data []byte, patch int) int {
+	return int(binary.LittleEndian.Uint16(data[int(p.markOffset)+2*patch:]))
+}
+
+// countPatchesBefore returns the number of patched elements below index.
+func (p *packedVector) countPatchesBefore(data []byte, index int) (count int) {
+	if p.flags&hasPatchBitmap != 0 {
+		marks := data[p.markOffset:]
+		for ; index >= 64; index, marks = index-64, marks[8:] {
+			count += bits.OnesCount64(binary.LittleEndian.Uint64(marks))
+		}
+		return count + bits.OnesCount64(binary.LittleEndian.Uint64(marks)&(1<<index-1))
+	}
+	for end := int(p.patchCount); count < end; {
+		if middle := (count + end) / 2; p.getPatchIndex(data, middle) < index {
+			count = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	return count
+}
+
+// getPatch returns the term of a patch. A malformed bitmap may mark more than patchCount.
+func (p *packedVector) getPatch(data []byte, patch int) uint64 {
+	return (p.highBase + loadBits(data, p.highOffset, min(patch, int(p.patchCount)-1), p.highWidth)) << p.width
+}
+
+// get returns an element of a vector without hasTickSlope.
+func (p *packedVector) get(data []byte, index int) uint64 {
+	if p.isConstant() {
+		return p.base
+	}
+	return p.getWithAbscissa(data, index, uint64(index))
+}
+
+func (p *packedVector) getWithAbscissa(data []byte, index int, x uint64) uint64 {
+	value := applySlope(p.slope, x)
+	if p.width > 0 {
+		value += loadBits(data, p.lowOffset, index, p.width)
+	}
+	if p.flags&hasPatchList != 0 {
+		if patch := p.countPatchesBefore(data, index); patch < int(p.patchCount) && p.getPatchIndex(data, patch) == index {
+			value += p.getPatch(data, patch)
+		}
+	} else if p.flags&hasPatchBitmap != 0 && data[int(p.markOffset)+index>>3]>>(index&7)&1 != 0 {
+		value += p.getPatch(data, p.countPatchesBefore(data, index))
+	}
+	return p.base + p.scale*value
+}
+
+// decodeRange fills output with the elements from start on. With hasTickSlope, ticks has theirs.
+func (p *packedVector) decodeRange(data []byte, start int, output, ticks []int64) {
+	if p.scale == 1 && p.slope == 0 {
+		p.unpackLowBits(data, start, output, p.base)
+		p.addPatches(data, start, output)
+		return
+	}
+	p.unpackLowBits(data, start, output, 0)
+	p.addPatches(data, start, output)
+	base, scale, slope := int64(p.base), int64(p.scale), int64(p.slope)
+	if p.flags&hasTickSlope != 0 {
+		for index, tick := range ticks[:len(output)] {
+			output[index] = base + scale*(output[index]+slope*tick>>slopeFractionBits)
+		}
+		return
+	}
+	line := slope * int64(start)
+	for index := range output {
+		output[index] = base + scale*(output[index]+line>>slopeFractionBits)
+		line += slope
+	}
+}
+
+func (p *packedVector) unpackLowBits(data []byte, start int, output []int64, base uint64) {
+	if p.width == 0 {
+		for index := range output {
+			output[index] = int64(base)
+		}
+		return
+	}
+	low, width, mask := data[p.lowOffset:], uint(p.width), uint64(1)<<p.width-1
+	bit := uint(start) * width
+	for ; width <= maxPackedWidth/4 && len(output) >= 4; output, bit = output[4:], bit+4*width {
+		first := binary.LittleEndian.Uint64(low[bit>>3:bit>>3+8]) >> (bit & 7)
+		second := first >> (width & 63)
+		third := second >> (width & 63)
+		output[0], output[1] = int64(base+first&mask), int64(base+second&mask)
+		output[2], output[3] = int64(base+third&mask), int64(base+third>>(width&63)&mask)
+	}
+	for index := range output {
+		output[index] = int64(base + binary.LittleEndian.Uint64(low[bit>>3:bit>>3+8])>>(bit&7)&mask)
+		bit += width
+	}
+}
+
+func (p *packedVector) addPatches(data []byte, start int, output []int64) {
+	if p.patchCount == 0 {
+		return
+	}
+	patch := p.countPatchesBefore(data, start)
+	if p.flags&hasPatchList != 0 {
+		for ; patch < int(p.patchCount); patch++ {
+			index := uint(p.getPatchIndex(data, patch) - start)
+			if index >= uint(len(output)) {
+				return
+			}
+			output[index] += int64(p.getPatch(data, patch))
+		}
+		return
+	}
+	for first := 0; first < len(output); first += maxPackedWidth {
+		marks := binary.LittleEndian.Uint64(data[int(p.markOffset)+(start+first)>>3:]) >> ((start + first) & 7)
+		for marks &= 1<<min(len(output)-first, maxPackedWidth) - 1; marks != 0; marks &= marks - 1 {
+			output[first+bits.TrailingZeros64(marks)] += int64(p.getPatch(data, patch))
+			patch++
+		}
+	}
+}
+
+// hasOrderedPatches reports whether get and decodeRange agree on the patches.
+func (p *packedVector) hasOrderedPatches(data []byte) bool {
+	for patch := 1; p.flags&hasPatchList != 0 && patch < int(p.patchCount); patch++ {
+		if p.getPatchIndex(data, patch-1) >= p.getPatchIndex(data, patch) {
+			return false
+		}
+	}
+	return true
+}
+
+// vector is a packedVector of the elements or, with hasDeltas, of the difference of each to
+// the previous one. Every checkpointInterval-th element is then in checkpoints instead.
+type vector struct {
+	packedVector
+	checkpoints packedVector
+}
+
+// plainVectorFlags are forbidden in a vector that is read with get.
+const plainVectorFlags = hasTickSlope | hasDeltas
+
+func getCheckpointCount(count int) int { return (count + checkpointInterval - 1) / checkpointInterval }
+
+func (v *vector) readHeader(input *sectionReader, count int, forbiddenFlags byte) {
+	v.packedVector.readHeader(input, count, forbiddenFlags)
+	if v.flags&hasDeltas != 0 {
+		v.checkpoints.readHeader(input, getCheckpointCount(count), plainVectorFlags)
+	}
+}
+
+// getElement returns the element at index, whose row has tick.
+func (v *vector) getElement(data []byte, index int, tick int64) int64 {
+	switch {
+	case v.flags&hasTickSlope != 0:
+		return int64(v.getWithAbscissa(data, index, uint64(tick)))
+	case v.flags&hasDeltas == 0:
+		return int64(v.get(data, index))
+	}
+	var buffer [checkpointInterval]int64
+	deltas := buffer[:index%checkpointInterval]
+	v.packedVector.decodeRange(data, index+1-len(deltas), deltas, nil)
+	value := int64(v.checkpoints.get(data, index/checkpointInterval))
+	for _, delta := range deltas {
+		value += delta
+	}
+	return value
+}
+
+func (v *vector) decodeRange(data []byte, start int, output, ticks []int64) {
+	v.packedVector.decodeRange(data, start, output, ticks)
+	for index := start; v.flags&hasDeltas != 0 && len(output) > 0; {
+		count := min(len(output), checkpointInterval-index%checkpointInterval)
+		if index%checkpointInterval == 0 {
+			output[0] = int64(v.checkpoints.get(data, index/checkpointInterval))
+		} else {
+			output[0] = v.getElement(data, index, 0)
+		}
+		var value int64
+		for position, delta := range output[:count] {
+			value += delta
+			output[position] = value
+		}
+		index, output = index+count, output[count:]
+	}
+}
+
+func (v *vector) hasOrderedPatches(data []byte) bool {
+	return v.packedVector.hasOrderedPatches(data) && (v.flags&hasDeltas == 0 || v.checkpoints.hasOrderedPatches(data))
+}

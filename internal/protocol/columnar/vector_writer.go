@@ -1,0 +1,320 @@
+package columnar
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// sampleCount elements predict which model suits a vector.
+	sampleCount = 12
+	// patchHeaderBits and deltaHeaderBits are about the header bytes that each feature adds.
+	patchHeaderBits, deltaHeaderBits = 24, 64
+)
+
+func resizeSlice[T any](buffer []T, count int) []T { return slices.Grow(buffer[:0], count)[:count] }
+
+func getWidth(span uint64) uint8 {
+	if span >= 1<<maxPackedWidth {
+		return 64
+	}
+	return uint8(bits.Len64(span))
+}
+
+func getDistance(a, b int64) uint64 {
+	difference := a - b
+	return uint64(max(difference, -difference))
+}
+
+func computeCommonDivisor(a, b uint64) uint64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// sample is evenly spaced elements of a vector.
+type sample [sampleCount]int64
+
+func getSampleIndex(position, count int) int { return (2*position + 1) * count / (2 * sampleCount) }
+
+func drawSample(values []int64) (drawn sample) {
+	for position := range drawn {
+		drawn[position] = values[getSampleIndex(position, len(values))]
+	}
+	return drawn
+}
+
+// estimateBits sorts the sample, and returns about the bits that its elements need together.
+func (s *sample) estimateBits() (bitCount int) {
+	slices.Sort(s[:])
+	for _, value := range s {
+		bitCount += bits.Len64(getDistance(value, s[sampleCount/2]))
+	}
+	return bitCount
+}
+
+// getInlierRange returns the range of a sorted sample without its extremes, doubled.
+func (s *sample) getInlierRange() (lowest, highest int64) {
+	margin := int64(uint64(s[sampleCount-2]-s[1]) / 2)
+	return s[1] - margin, s[sampleCount-2] + margin
+}
+
+// packing is one candidate encoding of a vector.
+type packing struct {
+	packedVector
+	// residuals are the elements in units of scale, less the slope's term. They include origin.
+	residuals []int64
+	origin    int64
+	sizeBits  int
+}
+
+// selectWidth sets the cheapest width, and the origin of the low bits.
+func (p *packing) selectWidth(residuals []int64) {
+	count, lowest, highest := len(residuals), residuals[0], residuals[0]
+	for _, residual := range residuals {
+		lowest, highest = min(lowest, residual), max(highest, residual)
+	}
+	span := uint64(highest - lowest)
+	*p = packing{packedVector: packedVector{width: getWidth(span)}, residuals: residuals, origin: lowest}
+	p.sizeBits = count * int(p.width)
+	if p.sizeBits <= 2*patchHeaderBits {
+		return
+	}
+	drawn := drawSample(residuals)
+	slices.Sort(drawn[:])
+	// A few low elements must not widen all others, so they become patches too.
+	origin := lowest
+	if threshold, _ := drawn.getInlierRange(); lowest < threshold {
+		origin = highest
+		for _, residual := range residuals {
+			if residual >= threshold {
+				origin = min(origin, residual)
+			}
+		}
+		p.selectPatches(origin, span)
+	}
+	if uint64(origin-lowest) <= uint64(drawn[sampleCount-1]-drawn[0])*4 {
+		p.selectPatches(lowest, span)
+	}
+}
+
+// selectPatches adopts origin if it has a cheaper width.
+func (p *packing) selectPatches(origin int64, span uint64) {
+	// Two histograms halve the chain of dependent increments.
+	var widthCounts [2][65]uint32
+	for index, residual := range p.residuals {
+		widthCounts[index&1][bits.Len64(uint64(residual-origin))]++
+	}
+	count, patchCount := len(p.residuals), 0
+	for width := 63; width >= 0; width-- {
+		patchCount += int(widthCounts[0][width+1] + widthCounts[1][width+1])
+		if patchCount == 0 || width > maxPackedWidth {
+			continue
+		}
+		sizeBits := patchHeaderBits + count*width + min(count, 16*patchCount) + patchCount*int(getWidth(span>>width))
+		// A patch takes several times as long to decode as an element, so it must save a bit.
+		if sizeBits+patchCount < p.sizeBits+int(p.patchCount) {
+			p.origin, p.width, p.patchCount, p.sizeBits = origin, uint8(width), uint32(patchCount), sizeBits
+		}
+	}
+}
+
+// writePacked appends the low width bits of each value less origin.
+func (w *sectionWriter) writePacked(values []int64, origin int64, width uint8) {
+	if width == 0 {
+		return
+	}
+	start, byteCount := len(w.payload), getPackedBytes(len(values), width)
+	w.payload = slices.Grow(w.payload, byteCount+8)[:start+byteCount]
+	packed, mask := w.payload[start:start+byteCount+8], uint64(1)<<width-1
+	var word uint64
+	var offset, usedBits uint
+	for _, value := range values {
+		word |= uint64(value-origin) & mask << (usedBits & 63)
+		binary.LittleEndian.PutUint64(packed[offset:offset+8], word)
+		usedBits += uint(width)
+		offset, word, usedBits = offset+usedBits>>3, word>>(usedBits&^7), usedBits&7
+	}
+}
+
+// vectorWriter selects the encoding of a vector and writes it.
+type vectorWriter struct {
+	sectionWriter
+	scaled, detrended, deltas, checkpoints, highs []int64
+}
+
+// writePacking writes the elements first + scale × (slope's term + residual).
+func (w *vectorWriter) writePacking(p *packing, first int64, scale uint64) {
+	flagOffset := len(w.header)
+	w.writeByte(p.flags)
+	if base := uint64(first) + scale*uint64(p.origin); base != 0 {
+		w.header[flagOffset] |= hasBase
+		w.writeVarint(base)
+	}
+	if p.width > 0 {
+		w.header[flagOffset] |= hasWidth
+		w.writeByte(p.width)
+		w.writePacked(p.residuals, p.origin, p.width)
+	}
+	if scale != 1 {
+		w.header[flagOffset] |= hasScale
+		w.writeUvarint(scale)
+	}
+	if p.flags&(hasIndexSlope|hasTickSlope) != 0 {
+		w.writeVarint(p.slope)
+	}
+	if p.patchCount > 0 {
+		flag := w.writePatches(p)
+		w.header[flagOffset] |= flag
+	}
+}
+
+// writePatches returns the flag for the form of the marks.
+func (w *vectorWriter) writePatches(p *packing) (flag byte) {
+	flag, markOffset := hasPatchList, len(w.payload)
+	if 16*int(p.patchCount) > len(p.residuals) {
+		flag, w.payload = hasPatchBitmap, append(w.payload, make([]byte, getPackedBytes(len(p.residuals), 1))...)
+	}
+	highs := w.highs[:0]
+	for index, residual := range p.residuals {
+		high := (residual - p.origin) >> (p.width & 63)
+		if high == 0 {
+			continue
+		}
+		highs = append(highs, high)
+		if flag == hasPatchBitmap {
+			w.payload[markOffset+index>>3] |= 1 << (index & 7)
+		} else {
+			w.payload = binary.LittleEndian.AppendUint16(w.payload, uint16(index))
+		}
+	}
+	highBase := slices.Min(highs)
+	highWidth := getWidth(uint64(slices.Max(highs) - highBase))
+	w.writeUvarint(uint64(len(highs)))
+	w.writeByte(highWidth)
+	w.writeVarint(uint64(highBase))
+	w.writePacked(highs, highBase, highWidth)
+	w.highs = highs
+	return flag
+}
+
+// findScale returns the greatest common divisor of the differences, which is 0 for a constant.
+func findScale(values []int64) (scale uint64) {
+	previous, previousDistance := values[0], uint64(0)
+	for _, value := range values {
+		if distance := getDistance(value, previous); distance != 0 && distance != previousDistance {
+			scale, previousDistance = computeCommonDivisor(distance, scale), distance
+			if scale == 1 || scale >= 1<<62 {
+				return 1
+			}
+		}
+		previous = value
+	}
+	return scale
+}
+
+// writeVector writes at least one and at most 65,536 values, for reading with get.
+func (w *vectorWriter) writeVector(values []int64) { w.writeModel(values, nil, false) }
+
+// writeModel is writeVector with the further models. ticks is nil or has an element for each value.
+func (w *vectorWriter) writeModel(values, ticks []int64, allowsDeltas bool) {
+	first, scale := values[0], findScale(values)
+	if scale == 0 {
+		w.writePacking(&packing{}, first, 1)
+		return
+	}
+	scaled, offset := values, int64(0)
+	if scale > 1 {
+		w.scaled = resizeSlice(w.scaled, len(values))
+		scaled, offset = w.scaled, first
+		// The differences are summed, because only they are known to be multiples of scale.
+		var previous, sum int64 = first, 0
+		for index, value := range values {
+			sum += (value - previous) / int64(scale)
+			scaled[index], previous = sum, value
+		}
+	}
+	best := w.selectModel(scaled, ticks, allowsDeltas)
+	if best.flags&hasDeltas == 0 {
+		w.writePacking(&best, offset, scale)
+		return
+	}
+	w.writePacking(&best, 0, scale)
+	w.checkpoints = w.checkpoints[:0]
+	for index := 0; index < len(values); index += checkpointInterval {
+		w.checkpoints = append(w.checkpoints, values[index])
+	}
+	w.writeVector(w.checkpoints)
+}
+
+// selectModel plans only the models that a sample makes promising.
+func (w *vectorWriter) selectModel(values, ticks []int64, allowsDeltas bool) (best packing) {
+	const unusableBits = math.MaxInt32
+	drawn, count := drawSample(values), len(values)
+	plainBits, deltaBits := drawn.estimateBits(), unusableBits
+	line := fitLine(values, nil)
+	if ticks != nil {
+		if tickLine := fitLine(values, ticks); tickLine.estimatedBits < line.estimatedBits {
+			line = tickLine
+		}
+	}
+	lineBits := line.estimatedBits
+	if line.slope == 0 || lineBits+sampleCount/2 >= plainBits {
+		lineBits = unusableBits
+	}
+	if allowsDeltas && count > checkpointInterval {
+		for position := range drawn {
+			index := getSampleIndex(position, count)
+			drawn[position] = values[index] - values[index-1]
+		}
+		deltaBits = drawn.estimateBits() + sampleCount
+	}
+	limit := min(plainBits, lineBits, deltaBits) + sampleCount
+	var candidate packing
+	best.sizeBits = math.MaxInt
+	if plainBits <= limit+sampleCount {
+		best.selectWidth(values)
+	}
+	if lineBits <= limit {
+		line.refineSlope(values)
+		w.detrended = resizeSlice(w.detrended, count)
+		for index, value := range values {
+			w.detrended[index] = line.getResidual(index, value)
+		}
+		candidate.selectWidth(w.detrended)
+		candidate.flags, candidate.slope, candidate.sizeBits = hasIndexSlope, line.slope, candidate.sizeBits+bits.Len64(line.slope<<1^uint64(int64(line.slope)>>63))
+		if line.ticks != nil {
+			candidate.flags = hasTickSlope
+		}
+		if candidate.sizeBits < best.sizeBits {
+			best = candidate
+		}
+	}
+	// A step in the values, as between two series, may fall outside the sample.
+	if deltaBits < plainBits && deltaBits <= limit || best.sizeBits/count > deltaBits/sampleCount+3 {
+		if candidate = w.planDeltas(values); candidate.sizeBits < best.sizeBits {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (w *vectorWriter) planDeltas(values []int64) (planned packing) {
+	w.deltas = resizeSlice(w.deltas, len(values))
+	previous, lowest, highest := values[0], values[0], values[0]
+	for index, value := range values {
+		w.deltas[index], previous = value-previous, value
+	}
+	for index := 0; index < len(values); index += checkpointInterval {
+		// The delta of a checkpoint is not read. A neighbour's widens nothing.
+		w.deltas[index] = w.deltas[max(index-1, 1)]
+		lowest, highest = min(lowest, values[index]), max(highest, values[index])
+	}
+	planned.selectWidth(w.deltas)
+	planned.flags = hasDeltas
+	planned.sizeBits += deltaHeaderBits + getCheckpointCount(len(values))*bits.Len64(uint64(highest-lowest))
+	return planned
+}
