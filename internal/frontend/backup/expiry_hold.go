@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
@@ -18,7 +17,7 @@ import (
 func (j *restoreJob) inferExpiryHolds(ctx context.Context) error {
 	hasVersion3 := clusterversion.Version(j.manifest.ClusterVersion) >= clusterversion.V3
 	if j.manifest.ClusterId != j.clusterID {
-		j.mayLackHolds = j.replay != nil && (j.replay.lacksDefinition || !hasVersion3 && !hasFileOfRelease5(j.manifest))
+		j.mayLackHolds = j.replay != nil && (j.replay.lacksDefinition || !hasVersion3)
 		return nil
 	}
 	now, err := consumer.GetClusterTime(ctx, j.cluster, "")
@@ -47,14 +46,6 @@ func (j *restoreJob) inferExpiryHolds(ctx context.Context) error {
 		j.replay.expiryHolds = now.ExpiryHolds
 	}
 	return nil
-}
-
-// hasFileOfRelease5 reports whether a server of release 0.5.0 or later has written a file of manifest.
-// Coordinators are upgraded before servers, so they have recorded every hold since.
-func hasFileOfRelease5(manifest *pb.BackupManifest) bool {
-	return slices.ContainsFunc(manifest.Parts, func(part *pb.SnapshotPart) bool {
-		return slices.ContainsFunc(part.Manifest.Files, func(file *pb.FileReference) bool { return file.WriteTimestamp != 0 })
-	})
 }
 
 // mayPrecedeHold reports whether a part that is dated into hold could be from an earlier hold whose clocks

@@ -155,15 +155,6 @@ func TestAnotherClusterRemovesTheTTLOfAReplayOnlyIfItsHoldsAreRecorded(t *testin
 		f.coverPastInstants()
 		expected, standby, withoutTTL := f.scanRows(sourceName), startCluster(f.T, f.store), RestoreOptions{ShouldRemoveTTL: true}
 		f.rewriteManifests(func(manifest *pb.BackupManifest) { manifest.ClusterVersion = 0 })
-		require.Equal(f, expected, standby.restoreAndPurge(withoutTTL), "a backup of 0.5.0")
-
-		f.rewriteManifests(func(manifest *pb.BackupManifest) {
-			for _, part := range manifest.Parts {
-				for _, file := range part.Manifest.Files {
-					file.WriteTimestamp = 0
-				}
-			}
-		})
 		standby.requireRestoreFailure("refused", withoutTTL, "recorded no hold")
 		require.Equal(f, expected, f.restoreAndPurge(withoutTTL), "its own cluster knows its version at the backup")
 
