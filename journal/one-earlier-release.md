@@ -29,8 +29,9 @@ The Go client refuses routes from a cluster below version 3. One comparison ther
 
 - Readers of stored data, among them the lease rule of version 1 and the limit on failback to [outdated preferred owners](bug-B20-upgrade-concentrates-regions.md).
 - Encodings that clients of 0.5.0 send or read, even where they are padding, and `RouteUpdate.cluster_version`.
+- The first server's choice of a version that the coordinators support. It was deleted at first, and a server of 0.6.0 then stored version 4 under new coordinators of 0.5.0, which exited.
 - [H142](bug-H142-sentinels-after-a-rollback.md), as a limit of stored data.
 
 ## Cost
 
-A rolling upgrade cannot skip 0.5.0. A new cluster no longer adapts its first version to coordinators of an earlier release.
+A rolling upgrade cannot skip 0.5.0.

@@ -186,7 +186,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, joinWarningInterval)
-		clusterID, version, err := s.metastore.InitializeCluster(attemptContext, clusterversion.Latest)
+		clusterID, version, err := s.metastore.InitializeClusterFunc(attemptContext, s.selectInitialVersion)
 		cancel()
 		switch {
 		case err == nil && version >= clusterversion.Oldest:

@@ -16,6 +16,11 @@ import (
 // InitializeCluster returns the cluster's random id and its version. The first
 // call creates the id and stores initialVersion, in one transaction.
 func (s *Store) InitializeCluster(ctx context.Context, initialVersion clusterversion.Version) (uint64, clusterversion.Version, error) {
+	return s.InitializeClusterFunc(ctx, func(context.Context) clusterversion.Version { return initialVersion })
+}
+
+// InitializeClusterFunc is InitializeCluster, but calls selectVersion, and only if the cluster has no id.
+func (s *Store) InitializeClusterFunc(ctx context.Context, selectVersion func(context.Context) clusterversion.Version) (uint64, clusterversion.Version, error) {
 	reads := []string{clusterIDKey, settingsKey}
 	for txn := (&Txn{Reads: reads}); ; {
 		result, err := CommitTxn(ctx, s.kv, txn)
@@ -31,6 +36,7 @@ func (s *Store) InitializeCluster(ctx context.Context, initialVersion clusterver
 			id, err := decodeRecord[pb.Counter](idEntry)
 			return id.GetValue(), clusterversion.Get(settings), err
 		}
+		initialVersion := selectVersion(ctx)
 		settings.ClusterVersion = uint32(initialVersion)
 		txn = &Txn{
 			Conditions: []*Condition{RequireRevision(clusterIDKey, 0), RequireRevision(settingsKey, settingsEntry.Revision)},
