@@ -36,3 +36,20 @@ The cookie holds a request id from the gateway's estimate of cluster time, and t
 ## Costs
 
 An outage beyond the retry window ends a write with `Unknown`, where 0.5.0 went on retrying. A program that repeats a timed-out call itself now writes twice, as it asks to. A resend to a table that was dropped and created again in between applies to the new table.
+
+## Measurements
+
+Through the lossy proxy, 2,000 additions of Go 1.58.0 now sum to 2,000, with 235 lost replies and no failed call.
+
+`.ci/clients` loses a reply after its write has applied, and deletes the row before the resend. It covers Go 1.58.0 and 1.60.1, Java 2.80.0, the HBase adapter 2.15.6, Python and Node: directly, through a TCP balancer, and with the loss before or behind HAProxy. It also passed against servers of 0.5.0. With a gateway of 0.5.0, three of Go's six kinds of mutation applied twice. Java with its own channel announces no cookies, so it is treated like Python.
+
+Single writes of the Go client without faults, in three alternating runs of each release. They shared eight cores of a machine with a load average near 70, so only large differences mean anything.
+
+| | 0.5.0 | Cookies |
+| --- | --- | --- |
+| Direct: median of one caller, ms | 2.3, 2.4, 3.6 | 2.8, 2.3, 3.4 |
+| Direct: calls a second, 32 callers | 5,546, 6,927, 4,306 | 3,570, 6,191, 3,329 |
+| Proxied: median of one caller, ms | 5.3, 4.2, 7.0 | 4.2, 5.3, 6.1 |
+| Proxied: calls a second, 32 callers | 1,981, 3,489, 1,356 | 3,039, 2,562, 2,422 |
+
+Direct throughput was lower in each pair, by 11 to 36%: the second attempt replaces a shared sync. Batches were not measured.

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** [Cookies](bigtable-cookies.md) give every attempt of a Go or Java call the same request ids. A gateway refuses the writes of other clients unless they reach only it, and its state directory outlives them. That includes a container that is created again, whose default directory was lost.
 
-**Tests.** `TestAttemptsWithOneCookieApplyOnce` and the rest of `cookie_test.go`, `TestWriteWithoutACookieIsRefusedIfItsResendCanMissTheRecords`, `TestCallThatIsSentOnceAppliesOnlyAfterItsHeadersHaveArrived` and `TestDefaultStateDirectoryOutlivesOnlySomeCallers`.
+**Tests.** `TestAttemptsWithOneCookieApplyOnce` and the rest of `cookie_test.go`, `TestWriteWithoutACookieIsRefusedIfItsResendCanMissTheRecords`, `TestCallThatIsSentOnceAppliesOnlyAfterItsHeadersHaveArrived` and `TestDefaultStateDirectoryOutlivesOnlySomeCallers`. `.ci/clients` runs the real clients.
 
 The rest of this entry describes release 0.5.0. Its fingerprints and claims are deleted, with their tests. Its proof assumes that a resend has the bytes of a new write, which holds only for clients without cookies.
 

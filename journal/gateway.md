@@ -3,6 +3,8 @@
 **Decision.** Bigtable clients connect to a gateway, and servers have no Bigtable port. The servers check its callers' rights. The gateway
 keeps the digest and request id of each write until the caller confirms the reply, in a file that outlives the process.
 
+Since release 0.6.0, only clients without [cookies](bigtable-cookies.md) use these records.
+
 ## The problem
 
 Google's clients resend a write when their connection breaks, and the copy can undo a later write.
