@@ -24,6 +24,7 @@ const (
 	MethodLoadRoutes  Method = 16
 	MethodPollRoutes  Method = 17
 	MethodListTables  Method = 18
+	MethodWatchServer Method = 19
 	MethodAdmin       Method = 20
 	MethodGetCounters Method = 21
 	MethodSampleKeys  Method = 29

@@ -210,7 +210,9 @@ type PrepareRegionsRequest struct {
 	WarmOnly bool `protobuf:"varint,2,opt,name=warm_only,json=warmOnly,proto3" json:"warm_only,omitempty"`
 	// Set by an owner that is committing a move, for the only one of routes. It lacks the receiver's
 	// log. With warm_only it is the current manifest, which the receiver then need not read.
-	Manifest      *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// Set instead of the other fields by a leader that is committing a takeover.
+	Takeover      *Takeover `protobuf:"bytes,4,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,84 @@ func (x *PrepareRegionsRequest) GetManifest() *Manifest {
 	return nil
 }
 
+func (x *PrepareRegionsRequest) GetTakeover() *Takeover {
+	if x != nil {
+		return x.Takeover
+	}
+	return nil
+}
+
+// Takeover is one server's part of a transaction that makes the log of a failed incarnation final
+// and assigns its regions. A stored route with the move_id of one of routes proves that it committed.
+type Takeover struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	FailedIncarnation uint64                 `protobuf:"varint,1,opt,name=failed_incarnation,json=failedIncarnation,proto3" json:"failed_incarnation,omitempty"`
+	FinalLog          *LogState              `protobuf:"bytes,2,opt,name=final_log,json=finalLog,proto3" json:"final_log,omitempty"`
+	Routes            []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// One for each of routes, without the receiver's log.
+	Manifests     []*Manifest `protobuf:"bytes,4,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takeover) Reset() {
+	*x = Takeover{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeover) ProtoMessage() {}
+
+func (x *Takeover) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
+func (*Takeover) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Takeover) GetFailedIncarnation() uint64 {
+	if x != nil {
+		return x.FailedIncarnation
+	}
+	return 0
+}
+
+func (x *Takeover) GetFinalLog() *LogState {
+	if x != nil {
+		return x.FinalLog
+	}
+	return nil
+}
+
+func (x *Takeover) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *Takeover) GetManifests() []*Manifest {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
 // MoveRegionRequest asks the owner to hand a region to another server.
 type MoveRegionRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -279,7 +359,7 @@ type MoveRegionRequest struct {
 
 func (x *MoveRegionRequest) Reset() {
 	*x = MoveRegionRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[4]
+	mi := &file_regiondb_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +371,7 @@ func (x *MoveRegionRequest) String() string {
 func (*MoveRegionRequest) ProtoMessage() {}
 
 func (x *MoveRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[4]
+	mi := &file_regiondb_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +384,7 @@ func (x *MoveRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRegionRequest.ProtoReflect.Descriptor instead.
 func (*MoveRegionRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MoveRegionRequest) GetRegion() *RegionTarget {
@@ -341,7 +421,7 @@ type SplitRegionRequest struct {
 
 func (x *SplitRegionRequest) Reset() {
 	*x = SplitRegionRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[5]
+	mi := &file_regiondb_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +433,7 @@ func (x *SplitRegionRequest) String() string {
 func (*SplitRegionRequest) ProtoMessage() {}
 
 func (x *SplitRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[5]
+	mi := &file_regiondb_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +446,7 @@ func (x *SplitRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRegionRequest.ProtoReflect.Descriptor instead.
 func (*SplitRegionRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SplitRegionRequest) GetRegion() *RegionTarget {
@@ -401,7 +481,7 @@ type CoalesceRegionsRequest struct {
 
 func (x *CoalesceRegionsRequest) Reset() {
 	*x = CoalesceRegionsRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[6]
+	mi := &file_regiondb_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +493,7 @@ func (x *CoalesceRegionsRequest) String() string {
 func (*CoalesceRegionsRequest) ProtoMessage() {}
 
 func (x *CoalesceRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[6]
+	mi := &file_regiondb_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +506,7 @@ func (x *CoalesceRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoalesceRegionsRequest.ProtoReflect.Descriptor instead.
 func (*CoalesceRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CoalesceRegionsRequest) GetLeft() *RegionTarget {
@@ -469,7 +549,7 @@ type MaintainRegionsRequest struct {
 
 func (x *MaintainRegionsRequest) Reset() {
 	*x = MaintainRegionsRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[7]
+	mi := &file_regiondb_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +561,7 @@ func (x *MaintainRegionsRequest) String() string {
 func (*MaintainRegionsRequest) ProtoMessage() {}
 
 func (x *MaintainRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[7]
+	mi := &file_regiondb_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +574,7 @@ func (x *MaintainRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRegionsRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MaintainRegionsRequest) GetRegions() []*RegionTarget {
@@ -576,7 +656,7 @@ type ClockAdvance struct {
 
 func (x *ClockAdvance) Reset() {
 	*x = ClockAdvance{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[8]
+	mi := &file_regiondb_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +668,7 @@ func (x *ClockAdvance) String() string {
 func (*ClockAdvance) ProtoMessage() {}
 
 func (x *ClockAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[8]
+	mi := &file_regiondb_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +681,7 @@ func (x *ClockAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockAdvance.ProtoReflect.Descriptor instead.
 func (*ClockAdvance) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClockAdvance) GetMinTimestamp() int64 {
@@ -658,7 +738,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[9]
+	mi := &file_regiondb_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +750,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[9]
+	mi := &file_regiondb_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +763,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionReport) GetRegionId() uint64 {
@@ -793,7 +873,7 @@ type ServerReportRequest struct {
 
 func (x *ServerReportRequest) Reset() {
 	*x = ServerReportRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[10]
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +885,7 @@ func (x *ServerReportRequest) String() string {
 func (*ServerReportRequest) ProtoMessage() {}
 
 func (x *ServerReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[10]
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +898,7 @@ func (x *ServerReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerReportRequest.ProtoReflect.Descriptor instead.
 func (*ServerReportRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServerReportRequest) GetRegions() []*RegionTarget {
@@ -886,7 +966,7 @@ type ServerReport struct {
 
 func (x *ServerReport) Reset() {
 	*x = ServerReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +978,7 @@ func (x *ServerReport) String() string {
 func (*ServerReport) ProtoMessage() {}
 
 func (x *ServerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +991,7 @@ func (x *ServerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerReport.ProtoReflect.Descriptor instead.
 func (*ServerReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServerReport) GetIncarnation() uint64 {
@@ -1076,7 +1156,7 @@ type RepairReport struct {
 
 func (x *RepairReport) Reset() {
 	*x = RepairReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1168,7 @@ func (x *RepairReport) String() string {
 func (*RepairReport) ProtoMessage() {}
 
 func (x *RepairReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1181,7 @@ func (x *RepairReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReport.ProtoReflect.Descriptor instead.
 func (*RepairReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RepairReport) GetCopiedBytes() uint64 {
@@ -1140,7 +1220,7 @@ type ConsumerReport struct {
 
 func (x *ConsumerReport) Reset() {
 	*x = ConsumerReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[13]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1232,7 @@ func (x *ConsumerReport) String() string {
 func (*ConsumerReport) ProtoMessage() {}
 
 func (x *ConsumerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[13]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1245,7 @@ func (x *ConsumerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerReport.ProtoReflect.Descriptor instead.
 func (*ConsumerReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConsumerReport) GetTableId() uint64 {
@@ -1208,7 +1288,7 @@ type CompactionReport struct {
 
 func (x *CompactionReport) Reset() {
 	*x = CompactionReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[14]
+	mi := &file_regiondb_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1300,7 @@ func (x *CompactionReport) String() string {
 func (*CompactionReport) ProtoMessage() {}
 
 func (x *CompactionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[14]
+	mi := &file_regiondb_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1313,7 @@ func (x *CompactionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionReport.ProtoReflect.Descriptor instead.
 func (*CompactionReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompactionReport) GetInputBytes() uint64 {
@@ -1268,7 +1348,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[15]
+	mi := &file_regiondb_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1360,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[15]
+	mi := &file_regiondb_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1373,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LatencyHistogram) GetBucketCounts() []uint64 {
@@ -1316,7 +1396,7 @@ type ProbeServerRequest struct {
 
 func (x *ProbeServerRequest) Reset() {
 	*x = ProbeServerRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[16]
+	mi := &file_regiondb_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1408,7 @@ func (x *ProbeServerRequest) String() string {
 func (*ProbeServerRequest) ProtoMessage() {}
 
 func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[16]
+	mi := &file_regiondb_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1421,7 @@ func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeServerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeServerRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeServerRequest) GetIncludesSync() bool {
@@ -1381,7 +1461,7 @@ type ProbeServerResponse struct {
 
 func (x *ProbeServerResponse) Reset() {
 	*x = ProbeServerResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[17]
+	mi := &file_regiondb_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1473,7 @@ func (x *ProbeServerResponse) String() string {
 func (*ProbeServerResponse) ProtoMessage() {}
 
 func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[17]
+	mi := &file_regiondb_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1486,7 @@ func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeServerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeServerResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeServerResponse) GetSyncMicroseconds() uint64 {
@@ -1483,7 +1563,7 @@ type ListFileReferencesRequest struct {
 
 func (x *ListFileReferencesRequest) Reset() {
 	*x = ListFileReferencesRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[18]
+	mi := &file_regiondb_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1575,7 @@ func (x *ListFileReferencesRequest) String() string {
 func (*ListFileReferencesRequest) ProtoMessage() {}
 
 func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[18]
+	mi := &file_regiondb_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1588,7 @@ func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListFileReferencesRequest) GetServerId() uint64 {
@@ -1527,7 +1607,7 @@ type ListFileReferencesResponse struct {
 
 func (x *ListFileReferencesResponse) Reset() {
 	*x = ListFileReferencesResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[19]
+	mi := &file_regiondb_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1619,7 @@ func (x *ListFileReferencesResponse) String() string {
 func (*ListFileReferencesResponse) ProtoMessage() {}
 
 func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[19]
+	mi := &file_regiondb_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1632,7 @@ func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListFileReferencesResponse) GetFiles() []*StoredFile {
@@ -1566,7 +1646,7 @@ var File_regiondb_v1_control_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x19regiondb/v1/control.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\a\n" +
+	"\x19regiondb/v1/control.proto\x12\vregiondb.v1\x1a\x15regiondb/v1/log.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\a\n" +
 	"\x05Empty\"\xd8\x01\n" +
 	"\x12PollCatalogRequest\x12#\n" +
 	"\rsince_version\x18\x01 \x01(\x03R\fsinceVersion\x12\x1b\n" +
@@ -1579,11 +1659,17 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"partOffset\"A\n" +
 	"\fRegionTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x93\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc6\x01\n" +
 	"\x15PrepareRegionsRequest\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x12\x1b\n" +
 	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\x121\n" +
-	"\bmanifest\x18\x03 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\x9e\x01\n" +
+	"\bmanifest\x18\x03 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\x121\n" +
+	"\btakeover\x18\x04 \x01(\v2\x15.regiondb.v1.TakeoverR\btakeover\"\xce\x01\n" +
+	"\bTakeover\x12-\n" +
+	"\x12failed_incarnation\x18\x01 \x01(\x04R\x11failedIncarnation\x122\n" +
+	"\tfinal_log\x18\x02 \x01(\v2\x15.regiondb.v1.LogStateR\bfinalLog\x12*\n" +
+	"\x06routes\x18\x03 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x123\n" +
+	"\tmanifests\x18\x04 \x03(\v2\x15.regiondb.v1.ManifestR\tmanifests\"\x9e\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
@@ -1720,62 +1806,68 @@ func file_regiondb_v1_control_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_control_proto_rawDescData
 }
 
-var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_regiondb_v1_control_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: regiondb.v1.Empty
 	(*PollCatalogRequest)(nil),         // 1: regiondb.v1.PollCatalogRequest
 	(*RegionTarget)(nil),               // 2: regiondb.v1.RegionTarget
 	(*PrepareRegionsRequest)(nil),      // 3: regiondb.v1.PrepareRegionsRequest
-	(*MoveRegionRequest)(nil),          // 4: regiondb.v1.MoveRegionRequest
-	(*SplitRegionRequest)(nil),         // 5: regiondb.v1.SplitRegionRequest
-	(*CoalesceRegionsRequest)(nil),     // 6: regiondb.v1.CoalesceRegionsRequest
-	(*MaintainRegionsRequest)(nil),     // 7: regiondb.v1.MaintainRegionsRequest
-	(*ClockAdvance)(nil),               // 8: regiondb.v1.ClockAdvance
-	(*RegionReport)(nil),               // 9: regiondb.v1.RegionReport
-	(*ServerReportRequest)(nil),        // 10: regiondb.v1.ServerReportRequest
-	(*ServerReport)(nil),               // 11: regiondb.v1.ServerReport
-	(*RepairReport)(nil),               // 12: regiondb.v1.RepairReport
-	(*ConsumerReport)(nil),             // 13: regiondb.v1.ConsumerReport
-	(*CompactionReport)(nil),           // 14: regiondb.v1.CompactionReport
-	(*LatencyHistogram)(nil),           // 15: regiondb.v1.LatencyHistogram
-	(*ProbeServerRequest)(nil),         // 16: regiondb.v1.ProbeServerRequest
-	(*ProbeServerResponse)(nil),        // 17: regiondb.v1.ProbeServerResponse
-	(*ListFileReferencesRequest)(nil),  // 18: regiondb.v1.ListFileReferencesRequest
-	(*ListFileReferencesResponse)(nil), // 19: regiondb.v1.ListFileReferencesResponse
-	nil,                                // 20: regiondb.v1.ServerReport.OpenErrorsEntry
-	nil,                                // 21: regiondb.v1.ServerReport.LatenciesEntry
-	nil,                                // 22: regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	(*Route)(nil),                      // 23: regiondb.v1.Route
-	(*Manifest)(nil),                   // 24: regiondb.v1.Manifest
-	(*ClientUsage)(nil),                // 25: regiondb.v1.ClientUsage
-	(*StoredFile)(nil),                 // 26: regiondb.v1.StoredFile
+	(*Takeover)(nil),                   // 4: regiondb.v1.Takeover
+	(*MoveRegionRequest)(nil),          // 5: regiondb.v1.MoveRegionRequest
+	(*SplitRegionRequest)(nil),         // 6: regiondb.v1.SplitRegionRequest
+	(*CoalesceRegionsRequest)(nil),     // 7: regiondb.v1.CoalesceRegionsRequest
+	(*MaintainRegionsRequest)(nil),     // 8: regiondb.v1.MaintainRegionsRequest
+	(*ClockAdvance)(nil),               // 9: regiondb.v1.ClockAdvance
+	(*RegionReport)(nil),               // 10: regiondb.v1.RegionReport
+	(*ServerReportRequest)(nil),        // 11: regiondb.v1.ServerReportRequest
+	(*ServerReport)(nil),               // 12: regiondb.v1.ServerReport
+	(*RepairReport)(nil),               // 13: regiondb.v1.RepairReport
+	(*ConsumerReport)(nil),             // 14: regiondb.v1.ConsumerReport
+	(*CompactionReport)(nil),           // 15: regiondb.v1.CompactionReport
+	(*LatencyHistogram)(nil),           // 16: regiondb.v1.LatencyHistogram
+	(*ProbeServerRequest)(nil),         // 17: regiondb.v1.ProbeServerRequest
+	(*ProbeServerResponse)(nil),        // 18: regiondb.v1.ProbeServerResponse
+	(*ListFileReferencesRequest)(nil),  // 19: regiondb.v1.ListFileReferencesRequest
+	(*ListFileReferencesResponse)(nil), // 20: regiondb.v1.ListFileReferencesResponse
+	nil,                                // 21: regiondb.v1.ServerReport.OpenErrorsEntry
+	nil,                                // 22: regiondb.v1.ServerReport.LatenciesEntry
+	nil,                                // 23: regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	(*Route)(nil),                      // 24: regiondb.v1.Route
+	(*Manifest)(nil),                   // 25: regiondb.v1.Manifest
+	(*LogState)(nil),                   // 26: regiondb.v1.LogState
+	(*ClientUsage)(nil),                // 27: regiondb.v1.ClientUsage
+	(*StoredFile)(nil),                 // 28: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
-	23, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
-	24, // 1: regiondb.v1.PrepareRegionsRequest.manifest:type_name -> regiondb.v1.Manifest
-	2,  // 2: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
-	2,  // 3: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
-	2,  // 4: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
-	2,  // 5: regiondb.v1.CoalesceRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
-	2,  // 6: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	13, // 7: regiondb.v1.MaintainRegionsRequest.forgotten_consumer:type_name -> regiondb.v1.ConsumerReport
-	8,  // 8: regiondb.v1.MaintainRegionsRequest.clock_advance:type_name -> regiondb.v1.ClockAdvance
-	14, // 9: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
-	2,  // 10: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
-	9,  // 11: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	20, // 12: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	21, // 13: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
-	25, // 14: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	12, // 15: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
-	13, // 16: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
-	22, // 17: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	26, // 18: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
-	15, // 19: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
+	25, // 1: regiondb.v1.PrepareRegionsRequest.manifest:type_name -> regiondb.v1.Manifest
+	4,  // 2: regiondb.v1.PrepareRegionsRequest.takeover:type_name -> regiondb.v1.Takeover
+	26, // 3: regiondb.v1.Takeover.final_log:type_name -> regiondb.v1.LogState
+	24, // 4: regiondb.v1.Takeover.routes:type_name -> regiondb.v1.Route
+	25, // 5: regiondb.v1.Takeover.manifests:type_name -> regiondb.v1.Manifest
+	2,  // 6: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
+	2,  // 7: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
+	2,  // 8: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
+	2,  // 9: regiondb.v1.CoalesceRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
+	2,  // 10: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
+	14, // 11: regiondb.v1.MaintainRegionsRequest.forgotten_consumer:type_name -> regiondb.v1.ConsumerReport
+	9,  // 12: regiondb.v1.MaintainRegionsRequest.clock_advance:type_name -> regiondb.v1.ClockAdvance
+	15, // 13: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
+	2,  // 14: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
+	10, // 15: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
+	21, // 16: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	22, // 17: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
+	27, // 18: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	13, // 19: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
+	14, // 20: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
+	23, // 21: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	28, // 22: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	16, // 23: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_control_proto_init() }
@@ -1783,6 +1875,7 @@ func file_regiondb_v1_control_proto_init() {
 	if File_regiondb_v1_control_proto != nil {
 		return
 	}
+	file_regiondb_v1_log_proto_init()
 	file_regiondb_v1_manifest_proto_init()
 	file_regiondb_v1_metadata_proto_init()
 	type x struct{}
@@ -1791,7 +1884,7 @@ func file_regiondb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_control_proto_rawDesc), len(file_regiondb_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

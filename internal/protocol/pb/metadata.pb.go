@@ -1341,7 +1341,7 @@ type Route struct {
 	// Metastore revision of the last change. Set when read, not stored.
 	Version int64      `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	Cause   RouteCause `protobuf:"varint,9,opt,name=cause,proto3,enum=regiondb.v1.RouteCause" json:"cause,omitempty"`
-	// Random; identifies the attempt of the move that stored this route. Zero if no move did.
+	// Random; identifies the announced move or takeover that stored this route. Otherwise zero.
 	MoveId        uint64 `protobuf:"fixed64,10,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

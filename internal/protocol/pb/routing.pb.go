@@ -177,6 +177,69 @@ func (x *PollRoutesRequest) GetServersVersion() int64 {
 	return 0
 }
 
+// WatchServerRequest waits until a server is not live. It fails after two minutes.
+type WatchServerRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ServerId uint64                 `protobuf:"varint,1,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
+	// A catalog version at which that server was live.
+	LiveVersion int64 `protobuf:"varint,2,opt,name=live_version,json=liveVersion,proto3" json:"live_version,omitempty"`
+	// As in LoadRoutesRequest.
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchServerRequest) Reset() {
+	*x = WatchServerRequest{}
+	mi := &file_regiondb_v1_routing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchServerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchServerRequest) ProtoMessage() {}
+
+func (x *WatchServerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_routing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchServerRequest.ProtoReflect.Descriptor instead.
+func (*WatchServerRequest) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WatchServerRequest) GetServerId() uint64 {
+	if x != nil {
+		return x.ServerId
+	}
+	return 0
+}
+
+func (x *WatchServerRequest) GetLiveVersion() int64 {
+	if x != nil {
+		return x.LiveVersion
+	}
+	return 0
+}
+
+func (x *WatchServerRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 // RouteUpdate answers a load or a poll, and is the detail of a redirect.
 type RouteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +266,7 @@ type RouteUpdate struct {
 
 func (x *RouteUpdate) Reset() {
 	*x = RouteUpdate{}
-	mi := &file_regiondb_v1_routing_proto_msgTypes[2]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +278,7 @@ func (x *RouteUpdate) String() string {
 func (*RouteUpdate) ProtoMessage() {}
 
 func (x *RouteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_routing_proto_msgTypes[2]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +291,7 @@ func (x *RouteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteUpdate.ProtoReflect.Descriptor instead.
 func (*RouteUpdate) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{2}
+	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RouteUpdate) GetVersion() int64 {
@@ -291,7 +354,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_regiondb_v1_routing_proto_msgTypes[3]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +366,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_routing_proto_msgTypes[3]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +379,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListTablesRequest) GetLastKnownTable() string {
@@ -335,7 +398,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_regiondb_v1_routing_proto_msgTypes[4]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +410,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_routing_proto_msgTypes[4]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +423,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListTablesResponse) GetTables() []*Table {
@@ -382,7 +445,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_regiondb_v1_routing_proto_msgTypes[5]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +457,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_routing_proto_msgTypes[5]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +470,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Explanation) GetRoute() *Route {
@@ -436,7 +499,7 @@ type SourceTrace struct {
 
 func (x *SourceTrace) Reset() {
 	*x = SourceTrace{}
-	mi := &file_regiondb_v1_routing_proto_msgTypes[6]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +511,7 @@ func (x *SourceTrace) String() string {
 func (*SourceTrace) ProtoMessage() {}
 
 func (x *SourceTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_routing_proto_msgTypes[6]
+	mi := &file_regiondb_v1_routing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +524,7 @@ func (x *SourceTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceTrace.ProtoReflect.Descriptor instead.
 func (*SourceTrace) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_routing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SourceTrace) GetName() string {
@@ -500,7 +563,12 @@ const file_regiondb_v1_routing_proto_rawDesc = "" +
 	"\x0fservers_version\x18\x04 \x01(\x03R\x0eserversVersion\x1a@\n" +
 	"\x12SinceVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe9\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"s\n" +
+	"\x12WatchServerRequest\x12\x1b\n" +
+	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12!\n" +
+	"\flive_version\x18\x02 \x01(\x03R\vliveVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xe9\x02\n" +
 	"\vRouteUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12<\n" +
 	"\x06routes\x18\x02 \x03(\v2$.regiondb.v1.RouteUpdate.RoutesEntryR\x06routes\x12-\n" +
@@ -536,28 +604,29 @@ func file_regiondb_v1_routing_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_routing_proto_rawDescData
 }
 
-var file_regiondb_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_regiondb_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_regiondb_v1_routing_proto_goTypes = []any{
 	(*LoadRoutesRequest)(nil),  // 0: regiondb.v1.LoadRoutesRequest
 	(*PollRoutesRequest)(nil),  // 1: regiondb.v1.PollRoutesRequest
-	(*RouteUpdate)(nil),        // 2: regiondb.v1.RouteUpdate
-	(*ListTablesRequest)(nil),  // 3: regiondb.v1.ListTablesRequest
-	(*ListTablesResponse)(nil), // 4: regiondb.v1.ListTablesResponse
-	(*Explanation)(nil),        // 5: regiondb.v1.Explanation
-	(*SourceTrace)(nil),        // 6: regiondb.v1.SourceTrace
-	nil,                        // 7: regiondb.v1.PollRoutesRequest.SinceVersionsEntry
-	nil,                        // 8: regiondb.v1.RouteUpdate.RoutesEntry
-	(*Server)(nil),             // 9: regiondb.v1.Server
-	(*Table)(nil),              // 10: regiondb.v1.Table
-	(*Route)(nil),              // 11: regiondb.v1.Route
+	(*WatchServerRequest)(nil), // 2: regiondb.v1.WatchServerRequest
+	(*RouteUpdate)(nil),        // 3: regiondb.v1.RouteUpdate
+	(*ListTablesRequest)(nil),  // 4: regiondb.v1.ListTablesRequest
+	(*ListTablesResponse)(nil), // 5: regiondb.v1.ListTablesResponse
+	(*Explanation)(nil),        // 6: regiondb.v1.Explanation
+	(*SourceTrace)(nil),        // 7: regiondb.v1.SourceTrace
+	nil,                        // 8: regiondb.v1.PollRoutesRequest.SinceVersionsEntry
+	nil,                        // 9: regiondb.v1.RouteUpdate.RoutesEntry
+	(*Server)(nil),             // 10: regiondb.v1.Server
+	(*Table)(nil),              // 11: regiondb.v1.Table
+	(*Route)(nil),              // 12: regiondb.v1.Route
 }
 var file_regiondb_v1_routing_proto_depIdxs = []int32{
-	7,  // 0: regiondb.v1.PollRoutesRequest.since_versions:type_name -> regiondb.v1.PollRoutesRequest.SinceVersionsEntry
-	8,  // 1: regiondb.v1.RouteUpdate.routes:type_name -> regiondb.v1.RouteUpdate.RoutesEntry
-	9,  // 2: regiondb.v1.RouteUpdate.servers:type_name -> regiondb.v1.Server
-	10, // 3: regiondb.v1.ListTablesResponse.tables:type_name -> regiondb.v1.Table
-	11, // 4: regiondb.v1.Explanation.route:type_name -> regiondb.v1.Route
-	6,  // 5: regiondb.v1.Explanation.sources:type_name -> regiondb.v1.SourceTrace
+	8,  // 0: regiondb.v1.PollRoutesRequest.since_versions:type_name -> regiondb.v1.PollRoutesRequest.SinceVersionsEntry
+	9,  // 1: regiondb.v1.RouteUpdate.routes:type_name -> regiondb.v1.RouteUpdate.RoutesEntry
+	10, // 2: regiondb.v1.RouteUpdate.servers:type_name -> regiondb.v1.Server
+	11, // 3: regiondb.v1.ListTablesResponse.tables:type_name -> regiondb.v1.Table
+	12, // 4: regiondb.v1.Explanation.route:type_name -> regiondb.v1.Route
+	7,  // 5: regiondb.v1.Explanation.sources:type_name -> regiondb.v1.SourceTrace
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -577,7 +646,7 @@ func file_regiondb_v1_routing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_routing_proto_rawDesc), len(file_regiondb_v1_routing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
