@@ -40,15 +40,16 @@ func (l *discardLog) syncRecords() {
 // meterLoader writes rows of eight 8-byte columns, without allocating.
 type meterLoader struct {
 	*region.Region
-	log      discardLog
-	mutation row.Mutation
-	key      []byte
-	done     func(row.Result, error)
-	nextID   uint64
+	log       discardLog
+	mutation  row.Mutation
+	key       []byte
+	done      func(row.Result, error)
+	nextID    uint64
+	issueTime int64
 }
 
 func newMeterLoader(b testing.TB, fixture *regiontest.Fixture) *meterLoader {
-	loader := &meterLoader{key: []byte("0000000000#0000000000"), done: func(_ row.Result, err error) {
+	loader := &meterLoader{issueTime: time.Now().UnixMicro(), key: []byte("0000000000#0000000000"), done: func(_ row.Result, err error) {
 		if err != nil {
 			b.Error(err)
 		}
@@ -76,7 +77,7 @@ func (l *meterLoader) writeReading(meter, reading int, idStep uint64) {
 		binary.BigEndian.PutUint32(l.mutation.Operations[column].Value[4:], uint32(meter*7919+reading*(column+3)))
 	}
 	l.nextID += idStep
-	l.Mutate(newRequestID(startTime, l.nextID), l.formatKey(meter, reading), &l.mutation, l.done)
+	l.Mutate(newRequestID(l.issueTime, l.nextID), l.formatKey(meter, reading), &l.mutation, l.done)
 	if len(l.log.callbacks) == 256 {
 		l.log.syncRecords()
 	}
