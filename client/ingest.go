@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -162,9 +164,10 @@ func (i *ingestion) openUpload(startKey []byte) (err error) {
 	if !aborted.EndsAfter(startKey) {
 		aborted, i.abortedEnd, i.abortedTimestamp = Range{}, nil, 0
 	}
-	var remainingDeletion []Range
-	if len(i.run.DeletedRanges) == 1 {
-		remainingDeletion = i.clipDeletedRanges(Range{Start: startKey})
+	remainingDeletion := i.clipDeletedRanges(Range{Start: startKey})
+	if len(remainingDeletion) > clientrpc.MaxDeletedRangeCount { // No commit can include more.
+		slices.SortFunc(remainingDeletion, func(left, right Range) int { return bytes.Compare(left.Start, right.Start) })
+		remainingDeletion = remainingDeletion[:clientrpc.MaxDeletedRangeCount]
 	}
 	i.open, err = i.table.beginUpload(i.ctx, startKey, remainingDeletion, i.abortedTimestamp, i.abortedRepairMark)
 	if err == nil {

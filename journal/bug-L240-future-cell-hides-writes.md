@@ -16,4 +16,6 @@ Status: fixed.
 | A bound in the manifest | Files of earlier releases need their metadata anyway, and splits, merges and restores would have to carry it. |
 | An ingestion reads the current row | It could not tell a future cell from a write of its upload, and would replace that write. |
 
+**A first mistake.** An ingestion with several deleted ranges raised its cells above the ones that it deleted, because the server learned those ranges only at the commit. An independent model of the data model found it. The client now announces them at the beginning; clients up to 0.5.0 announce only a single range.
+
 **Cost.** In a region whose files have a future cell, a write without a timestamp to a row outside the cache waits for a file read, and fails if that fails. An ingestion there keeps the memtable of its beginning until it ends. In a column with a future cell, an ingestion can replace a write of its upload; the calls overlap, so that order is linearizable. In a `MILLIS` family with several versions, each raised write adds a millisecond.

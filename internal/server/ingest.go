@@ -106,8 +106,8 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconn
 	var remainingDeletion *row.Range
 	if len(begin.request.DeletedRanges) == 1 {
 		remainingDeletion = new(begin.request.DeletedRanges[0].Clone()) // The reply releases the payload.
-		ingestion.DeletedKeys = remainingDeletion
 	}
+	ingestion.AnnounceDeletion(begin.request.DeletedRanges)
 	begin.responder.Reply(reply.Append(nil))
 	unregister := func() {}
 	err = ingestion.AddRows(started)

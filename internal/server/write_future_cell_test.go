@@ -27,7 +27,7 @@ func TestWritesWithoutTimestampAreReadableAfterAFutureCell(t *testing.T) {
 		_, err := f.table.MutateBatch(ctx, []*client.Mutation{newPut("a", "first"), newPut("a", "second")})
 		require.NoError(t, err)
 		f.mutateRow(newPut("b", "conditional").If(client.ColumnEquals(family, qualifier, []byte("future"))))
-		f.ingestMutations([]client.Range{{Start: []byte("d")}}, newPut("c", "ingested"), newPut("d", "replaced"))
+		f.ingestMutations([]client.Range{{Start: []byte("x")}, {Start: []byte("d"), End: []byte("e")}}, newPut("c", "ingested"), newPut("d", "replaced"))
 		require.Equal(t, []string{"a=second", "b=conditional", "c=ingested", "d=replaced"}, f.scanTable())
 
 		timestampLeads := map[string]int64{}

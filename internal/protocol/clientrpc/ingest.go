@@ -35,8 +35,8 @@ type IngestRequest struct {
 	// upload, it is the microseconds since that one began.
 	Index uint64
 	// ID and DeletedRanges are those of IngestCommit. In an IngestBegin that repeats an aborted
-	// upload, the issue time of ID is that upload's timestamp. In the IngestBegin of a run with one deleted
-	// range, DeletedRanges has its rest, for the change.DeletionCheck.
+	// upload, the issue time of ID is that upload's timestamp. In IngestBegin, DeletedRanges has the rest
+	// of the run's ranges. If that is one range, the commit has its change.DeletionCheck.
 	ID            row.RequestID
 	DeletedRanges []row.Range
 	// Rows are those of IngestRows or IngestCommit; see AppendIngestedRow. In an IngestBegin that

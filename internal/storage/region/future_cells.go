@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
@@ -54,6 +55,13 @@ func (i *Ingestion) pinFutureCells() error {
 		i.beginSources, _ = r.acquireSources()
 	}
 	return err
+}
+
+// AnnounceDeletion precedes AddRows with ranges that Commit will delete, so that their future cells raise no timestamp.
+func (i *Ingestion) AnnounceDeletion(deletedRanges []row.Range) {
+	for _, keys := range merge.UniteRanges(deletedRanges) {
+		i.announcedRanges = append(i.announcedRanges, keys.Clone())
+	}
 }
 
 // raiseTimestamps returns the operations of mutation, above the future cells of the ingestion's beginning.

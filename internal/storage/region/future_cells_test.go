@@ -115,9 +115,10 @@ func TestOnlyTheColumnOfALiveFutureCellGetsAFutureTimestamp(t *testing.T) {
 		ingestion, err := h.region.BeginIngestion(h.t.Context())
 		require.NoError(h.t, err)
 		defer ingestion.Release()
-		ingestion.DeletedKeys = &row.Range{Start: []byte(formatKey(0))}
+		deletedRanges := []row.Range{{Start: []byte(formatKey(0))}, {End: []byte("a")}}
+		ingestion.AnnounceDeletion(deletedRanges)
 		require.NoError(h.t, ingestion.AddRows(&rowSequence{0, 1, setCell("q", "v")}))
-		require.NoError(h.t, ingestion.Commit(newRequestID(startTime, 1), []row.Range{*ingestion.DeletedKeys}))
+		require.NoError(h.t, ingestion.Commit(newRequestID(startTime, 1), deletedRanges))
 		require.Equal(h.t, []int64{ingestion.GetTimestamp()}, h.getTimestamps(formatKey(0)))
 	})
 }

@@ -43,8 +43,6 @@ type Ingestion struct {
 	Guard Guard
 	// ClockRepairMark is that of the manifest at the ingestion's beginning.
 	ClockRepairMark int64
-	// DeletedKeys, unless nil, is a range that Commit will delete, so that its future cells raise no timestamp.
-	DeletedKeys *row.Range
 
 	region *Region
 	job    *job
@@ -58,6 +56,8 @@ type Ingestion struct {
 	combiner      merge.Combiner
 	lastKey       []byte
 	rowCount      int64
+	// announcedRanges is sorted and disjoint.
+	announcedRanges []row.Range
 	// isRowDeleted is set if no stored cell of lastKey will remain.
 	isRowDeleted bool
 	// pinFutureCells sets these.
@@ -200,8 +200,7 @@ func (i *Ingestion) SetDeletionCheck(check change.DeletionCheck) { i.job.deletio
 // with id that first deletes the region's rows in deletedRanges. Other writes pause for
 // one small flush and one manifest commit.
 func (i *Ingestion) Commit(id row.RequestID, deletedRanges []row.Range) error {
-	_, err := i.commitFiles(id, nil, deletedRanges, linkedFiles{})
-	return err
+	return i.commitFiles(id, deletedRanges, linkedFiles{})
 }
 
 // linkedFiles are existing files that an ingestion lists above its own.
@@ -210,44 +209,43 @@ type linkedFiles struct {
 	// timestampMark is that of their manifest.
 	timestampMark int64
 	commit        ManifestCommitter
-	// findDuplicate, if set, replaces findIngestionResult.
-	findDuplicate func(row.RequestID) (dedup.Result, error)
+	// findDuplicate, if set, replaces FindIngestion.
+	findDuplicate func(row.RequestID) error
 }
 
-// commitFiles returns result, or for a duplicate that of the original.
-func (i *Ingestion) commitFiles(id row.RequestID, result dedup.Result, deletedRanges []row.Range, linked linkedFiles) (dedup.Result, error) {
+func (i *Ingestion) commitFiles(id row.RequestID, deletedRanges []row.Range, linked linkedFiles) error {
 	r := i.region
 	if id.GetIssueTime() <= 0 {
-		return nil, fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
+		return fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
 	}
-	entry := dedup.NewEntry(id, result)
+	entry := dedup.NewEntry(id, nil)
 	// The bounds of the file's reference clip its range tombstones to the region.
 	i.sink.SetRangeTombstones(merge.UniteRanges(deletedRanges))
 	files, err := i.finishFile(entry)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	files = append(files, linked.references...)
 	// The commit fails under any other schema than the ingestion's.
 	changes, err := i.job.writeRowChanges(deletedRanges, files, i.getRetention(), change.EncodeRegionClock(max(i.cellTimestamp, linked.timestampMark), i.beginTime.ClusterTime))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// Reads take every memtable for newer than every file. A compaction may go on, as it
 	// replaces only older files.
 	if err := r.pauseWrites(i.job.ctx, false); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.resumeWrites()
 	if linked.findDuplicate == nil {
-		linked.findDuplicate = r.findIngestionResult
+		linked.findDuplicate = r.FindIngestion
 	}
-	if original, err := linked.findDuplicate(id); !errors.Is(err, ErrIngestionAborted) {
-		return original, err
+	if err := linked.findDuplicate(id); !errors.Is(err, ErrIngestionAborted) {
+		return err
 	}
 	now, err := i.getCommitTime()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	now = now.AdvanceTo(row.RoundUp(linked.timestampMark, now.Granularity))
 	receiptTimestamp := i.AdvanceReceiptTimestamp()
@@ -257,14 +255,14 @@ func (i *Ingestion) commitFiles(id row.RequestID, result dedup.Result, deletedRa
 		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: receiptTimestamp})
 	}})
 	if errors.Is(err, ErrIngestionAborted) {
-		return nil, err
+		return err
 	} else if err != nil {
-		return nil, fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrOutcomeUnknown)
+		return fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrOutcomeUnknown)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.requestIDs.AddEntry(entry)
-	return result, nil
+	return nil
 }
 
 func (i *Ingestion) finishFile(entry dedup.Entry) ([]*pb.FileReference, error) {
@@ -309,20 +307,15 @@ func (i *Ingestion) getCommitTime() (regionclock.WriteTime, error) {
 // FindIngestion returns nil if a Commit with id has applied, and ErrIngestionAborted
 // if none has. No Commit with id may be in progress on another goroutine.
 func (r *Region) FindIngestion(id row.RequestID) error {
-	_, err := r.findIngestionResult(id)
-	return err
-}
-
-func (r *Region) findIngestionResult(id row.RequestID) (dedup.Result, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.state.checkOwned(); err != nil {
-		return nil, err
+		return err
 	}
 	clusterTime := r.clock.GetWriteTime().ClusterTime
 	r.requestIDs.FollowTime(clusterTime)
-	if result, isApplied, err := r.requestIDs.FindResult(id, clusterTime); isApplied || err != nil {
-		return result, err
+	if _, isApplied, err := r.requestIDs.FindResult(id, clusterTime); isApplied || err != nil {
+		return err
 	}
-	return nil, ErrIngestionAborted
+	return ErrIngestionAborted
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
@@ -36,7 +37,8 @@ func (i *Ingestion) AddRows(source MutationReader) error {
 		if bytes.Compare(key, i.lastKey) <= 0 {
 			return fmt.Errorf("row %.64q follows row %.64q, expected ascending keys: %w", key, i.lastKey, ErrInvalid)
 		}
-		i.lastKey, i.isRowDeleted = append(i.lastKey[:0], key...), i.DeletedKeys != nil && i.DeletedKeys.Contains(key)
+		i.lastKey = append(i.lastKey[:0], key...)
+		_, i.isRowDeleted = merge.SearchRanges(i.announcedRanges, key)
 		if err := i.addRow(source); err != nil {
 			return fmt.Errorf("row %.64q: %w", i.lastKey, err)
 		}

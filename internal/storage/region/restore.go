@@ -63,8 +63,7 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 			}
 		}
 	}
-	_, err = ingestion.commitFiles(id, encodeRangeEnd(keys), []row.Range{keys}, linked)
-	return err
+	return ingestion.commitFiles(id, []row.Range{keys}, linked)
 }
 
 // checkRestoredExpiry refuses a source with cells that exist at cluster time, but not at a TTL clock that is in the future.

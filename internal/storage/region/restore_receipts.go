@@ -12,7 +12,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -48,12 +47,12 @@ func (r *Region) RestoreRangeOnce(ctx context.Context, restoreID uint64, id row.
 			manifest.RestoreReceipts = uniteRestoreReceipts(manifest.RestoreReceipts, receipt)
 			return commit(ctx, manifest)
 		},
-		findDuplicate: func(row.RequestID) (dedup.Result, error) {
+		findDuplicate: func(row.RequestID) error {
 			current, isReplaced, err := r.findReplacedKeys(receipt, keys)
 			if err == nil && (isReplaced || !bytes.Equal(current.End, keys.End)) {
 				err = fmt.Errorf("another attempt has restored keys of region %d: %w", r.id, ErrUnavailable)
 			}
-			return nil, cmp.Or(err, ErrIngestionAborted)
+			return cmp.Or(err, ErrIngestionAborted)
 		},
 	})
 	return bytes.Clone(keys.End), err

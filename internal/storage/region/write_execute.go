@@ -84,13 +84,8 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	}, nil
 }
 
-// encodeRangeEnd returns the result of a write to keys.
-func encodeRangeEnd(keys row.Range) dedup.Result {
-	return dedup.EncodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
-}
-
 func buildRangeRecord(built *record, keys row.Range) {
-	built.result = encodeRangeEnd(keys)
+	built.result = dedup.EncodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
 	if !keys.IsEmpty() {
 		built.kind, built.keys = recordDeleteRange, keys
 	}
