@@ -87,23 +87,23 @@ func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot
 	return nil
 }
 
-// cutTable has the owners store a part for each region. Every owner holds its writes before
+// cutTable has the owners store a part for each region. Every owner pauses its writes before
 // any resumes them, so the parts are the table at one instant, whatever the clocks say.
 func (a *admin) cutTable(ctx context.Context, snapshot metastore.Snapshot) error {
 	requests, err := a.planCut(ctx, snapshot)
 	if err != nil {
 		return err
 	}
-	holdTimeout := noderpc.CutHoldTimeout
+	pauseTimeout := noderpc.CutPauseTimeout
 	if isDropped(snapshot.Table) {
-		holdTimeout = noderpc.CutPrepareTimeout // Its regions refuse writes, and hold none.
+		pauseTimeout = noderpc.CutPrepareTimeout // Its regions refuse writes, and pause none.
 	}
 	for _, step := range []struct {
 		kind    pb.CutRegionsRequest_Step
 		timeout time.Duration
 	}{
 		{pb.CutRegionsRequest_STEP_PREPARE, noderpc.CutPrepareTimeout},
-		{pb.CutRegionsRequest_STEP_HOLD, holdTimeout},
+		{pb.CutRegionsRequest_STEP_PAUSE, pauseTimeout},
 		{pb.CutRegionsRequest_STEP_STORE, noderpc.CutStoreTimeout},
 	} {
 		if err := a.runCutStep(ctx, requests, step.kind, step.timeout); err != nil {

@@ -160,7 +160,7 @@ func TestCutThatCannotCompleteIsDiscardedAndDelaysWritesBriefly(t *testing.T) {
 			require.NoError(t, f.putValue(0, "second"))
 			require.Less(t, time.Since(startTime), 100*time.Millisecond)
 		}
-		require.ErrorContains(t, <-created, "STEP_HOLD")
+		require.ErrorContains(t, <-created, "STEP_PAUSE")
 		f.waitUntil("the snapshot is deleted", func() bool { return len(f.listSnapshots()) == 0 })
 	})
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // tableCut is one owner's share of an attempt to cut a table. One goroutine runs all its
-// steps, so a hold has either timed out or still holds when the memtables freeze.
+// steps, so a write pause has either timed out or still lasts when the memtables freeze.
 type tableCut struct {
 	owner      *incarnation
 	request    *pb.CutRegionsRequest
@@ -101,15 +101,15 @@ func (c *tableCut) runSteps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.awaitStep(ctx, pb.CutRegionsRequest_STEP_HOLD, noderpc.CutPrepareTimeout); err != nil {
+	if err := c.awaitStep(ctx, pb.CutRegionsRequest_STEP_PAUSE, noderpc.CutPrepareTimeout); err != nil {
 		return err
 	}
-	holdTimeout := noderpc.CutPrepareTimeout
+	pauseTimeout := noderpc.CutPrepareTimeout
 	if !isDropped {
-		holdTimeout = noderpc.CutHoldTimeout
-		visitCuts(c.cuts, (*region.Cut).HoldWrites)
+		pauseTimeout = noderpc.CutPauseTimeout
+		visitCuts(c.cuts, (*region.Cut).PauseWrites)
 	}
-	if err := c.awaitStep(ctx, pb.CutRegionsRequest_STEP_STORE, holdTimeout); err != nil {
+	if err := c.awaitStep(ctx, pb.CutRegionsRequest_STEP_STORE, pauseTimeout); err != nil {
 		return err
 	}
 	visitCuts(c.cuts, (*region.Cut).FreezeMemtable)
@@ -140,7 +140,7 @@ func (c *tableCut) awaitStep(ctx context.Context, expected pb.CutRegionsRequest_
 	}
 }
 
-// prepareRegions reports whether the regions refuse writes for good, and so need no hold.
+// prepareRegions reports whether the regions refuse writes for good, and so need no write pause.
 func (c *tableCut) prepareRegions(ctx context.Context) (isDropped bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, noderpc.CutPrepareTimeout)
 	defer cancel()

@@ -20,8 +20,8 @@ const (
 	ReportWaitDuration = time.Second
 	// CutPrepareTimeout bounds an owner's preparation of a cut, and its wait for the others.
 	CutPrepareTimeout = 3 * time.Second
-	// CutHoldTimeout is the longest that an owner holds writes for a cut.
-	CutHoldTimeout = 75 * time.Millisecond
+	// CutPauseTimeout is the longest that an owner pauses writes for a cut.
+	CutPauseTimeout = 75 * time.Millisecond
 	// CutStoreTimeout bounds the flushes and the metastore writes of a cut.
 	CutStoreTimeout = 2 * time.Minute
 )

@@ -82,7 +82,7 @@ type CutRegionsRequest_Step int32
 const (
 	CutRegionsRequest_STEP_ABORT   CutRegionsRequest_Step = 0
 	CutRegionsRequest_STEP_PREPARE CutRegionsRequest_Step = 1
-	CutRegionsRequest_STEP_HOLD    CutRegionsRequest_Step = 2
+	CutRegionsRequest_STEP_PAUSE   CutRegionsRequest_Step = 2
 	CutRegionsRequest_STEP_STORE   CutRegionsRequest_Step = 3
 )
 
@@ -91,13 +91,13 @@ var (
 	CutRegionsRequest_Step_name = map[int32]string{
 		0: "STEP_ABORT",
 		1: "STEP_PREPARE",
-		2: "STEP_HOLD",
+		2: "STEP_PAUSE",
 		3: "STEP_STORE",
 	}
 	CutRegionsRequest_Step_value = map[string]int32{
 		"STEP_ABORT":   0,
 		"STEP_PREPARE": 1,
-		"STEP_HOLD":    2,
+		"STEP_PAUSE":   2,
 		"STEP_STORE":   3,
 	}
 )
@@ -1470,7 +1470,7 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"snapshotId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x121\n" +
-	"\bmanifest\x18\x04 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\x8c\x03\n" +
+	"\bmanifest\x18\x04 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\x8d\x03\n" +
 	"\x11CutRegionsRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.regiondb.v1.CutRegionsRequest.StepR\x04step\x12+\n" +
 	"\x11snapshot_revision\x18\x02 \x01(\x03R\x10snapshotRevision\x12\x1f\n" +
@@ -1479,12 +1479,13 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x04 \x01(\x03R\x0ecatalogVersion\x12%\n" +
 	"\x0eschema_version\x18\x05 \x01(\x04R\rschemaVersion\x123\n" +
 	"\aregions\x18\x06 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12\"\n" +
-	"\rfirst_part_id\x18\a \x01(\x04R\vfirstPartId\"G\n" +
+	"\rfirst_part_id\x18\a \x01(\x04R\vfirstPartId\"H\n" +
 	"\x04Step\x12\x0e\n" +
 	"\n" +
 	"STEP_ABORT\x10\x00\x12\x10\n" +
-	"\fSTEP_PREPARE\x10\x01\x12\r\n" +
-	"\tSTEP_HOLD\x10\x02\x12\x0e\n" +
+	"\fSTEP_PREPARE\x10\x01\x12\x0e\n" +
+	"\n" +
+	"STEP_PAUSE\x10\x02\x12\x0e\n" +
 	"\n" +
 	"STEP_STORE\x10\x03\"\xfc\x01\n" +
 	"\x13RestoreRangeRequest\x121\n" +

@@ -47,7 +47,7 @@ func TestCutLogsItsTimeWhileAWriteWaitsForAFile(t *testing.T) {
 
 		cut, err := h.region.PrepareCut(h.t.Context())
 		require.NoError(h.t, err)
-		cut.HoldWrites()
+		cut.PauseWrites()
 		cut.FreezeMemtable()
 		require.False(h.t, appended.isDone)
 		close(diskReady)

@@ -13,7 +13,7 @@ const cutPauseLockTimeout = 250 * time.Millisecond
 
 // Cut makes a region's manifest hold exactly the writes that precede an instant:
 //
-//	PrepareCut ─► HoldWrites ─► FreezeMemtable ─► FlushMemtable ─► Release
+//	PrepareCut ─► PauseWrites ─► FreezeMemtable ─► FlushMemtable ─► Release
 //
 // Until Release, the manifest changes only by FlushMemtable, compaction and repair.
 // Reads are unaffected. A Cut is not safe for concurrent use.
@@ -46,8 +46,8 @@ func (r *Region) PrepareCut(ctx context.Context) (Cut, error) {
 	return cut, err
 }
 
-// HoldWrites queues new writes until FreezeMemtable or Release.
-func (c *Cut) HoldWrites() {
+// PauseWrites queues new writes until FreezeMemtable or Release.
+func (c *Cut) PauseWrites() {
 	r := c.region
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -43,7 +43,7 @@ func TestGuardRefusesAHeldWrite(t *testing.T) {
 		h.applyOperations("r", setCell("q", "kept"))
 		cut, err := h.region.PrepareCut(h.t.Context())
 		require.NoError(h.t, err)
-		cut.HoldWrites()
+		cut.PauseWrites()
 		var isRevoked atomic.Bool
 		outcome := make(chan error, 1)
 		h.region.DeleteRange(row.RequestID{}, row.Range{}, change.DeletionCheck{}, func() error {
@@ -64,7 +64,7 @@ func TestDeferredRangeDeletionKeepsItsDeletionCheck(t *testing.T) {
 		h.enableChangeLog()
 		cut, err := h.region.PrepareCut(h.t.Context())
 		require.NoError(h.t, err)
-		cut.HoldWrites()
+		cut.PauseWrites()
 		keys, outcome := row.Range{Start: []byte("a"), End: []byte("b")}, make(chan error, 1)
 		check := change.DeletionCheck{Result: change.CheckPassed, Keys: row.Range{Start: []byte("a"), End: []byte("z")}}
 		h.region.DeleteRange(row.RequestID{}, keys, check, nil, func(_ []byte, err error) { outcome <- err })

@@ -5,7 +5,7 @@ func init() { mutants = append(mutants, snapshotMutants...) }
 var snapshotMutants = []mutant{
 	{
 		"a snapshot holds writes until every owner does",
-		"server/snapshot_cut.go", "visitCuts(c.cuts, (*region.Cut).HoldWrites)", "",
+		"server/snapshot_cut.go", "visitCuts(c.cuts, (*region.Cut).PauseWrites)", "",
 		"coordinator", "SnapshotIsOneInstant",
 	},
 	{
