@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
@@ -115,7 +117,18 @@ func TestNewRetentionStartsAboveEveryEarlierCursor(t *testing.T) {
 		f.stepClocks(-time.Minute, coordinatorNames...)
 		f.mutateRow(newPut("r", "unrecorded"))
 		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("m")))
-		f.setChangeRetention(time.Hour)
+		require.ErrorIs(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)}), client.ErrInvalid)
+		// The step can also follow the leader's check, and a leader of release 0.5.0 has none.
+		info, err := f.table.Describe(t.Context())
+		require.NoError(t, err)
+		_, err = metastore.NewStore(f.Metastore).UpdateTable(t.Context(), info.ID, func(table *pb.Table) error {
+			table.Schema.Version, table.Schema.ChangeRetentionMicroseconds = table.Schema.Version+1, time.Hour.Microseconds()
+			return nil
+		})
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			return f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)}) == nil
+		}, time.Second, 10*time.Millisecond)
 		reader.requireError(client.ErrChangesExpired)
 	})
 }
