@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	dto "github.com/prometheus/client_model/go"
+
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 )
 
 // Prefix starts the name of every regiondb metric.
@@ -37,8 +39,17 @@ type Emit func(name string, value uint64, help string, labels ...Label)
 // metrics, which also calls sample at each scrape.
 func NewRegistry(sample func(Emit)) *prometheus.Registry {
 	registry := NewPlainRegistry(sample)
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(sampler(sampleDelays), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return registry
+}
+
+func sampleDelays(emit Emit) {
+	delays := processors.GetDelays()
+	emit("garbage_collections_total", delays.CollectionCount, "Completed garbage collections.")
+	emit("page_faults_total", delays.PageFaultCount, "Page faults of the process.")
+	emit("pause_microseconds_total", uint64(delays.PauseTime.Microseconds()), "Time for which the Go runtime stopped all goroutines.")
+	emit("scheduling_delay_microseconds_total", uint64(delays.SchedulingDelay.Microseconds()), "Waits of runnable goroutines for a processor.")
+	emit("run_delay_microseconds_total", uint64(delays.RunDelay.Microseconds()), "Waits of runnable threads for a CPU.")
 }
 
 // NewPlainRegistry returns a registry that only calls sample at each scrape.

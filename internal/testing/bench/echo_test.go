@@ -25,4 +25,6 @@ func TestEchoesBesideReadsAttributeTheExcessToOneServer(t *testing.T) {
 	require.Len(t, result.Servers, 8)
 	require.Equal(t, result.Operations["get"].ScheduledCount, result.Servers[0].ExcessSlowReadCount)
 	require.Zero(t, result.Servers[1].ExcessSlowReadCount)
+	require.Equal(t, result.SlowReadCount, result.Bursts.ServerReadCount+result.Bursts.UnattributedReadCount)
+	require.Positive(t, result.Bursts.ServerReadCount)
 }

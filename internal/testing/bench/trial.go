@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/generator"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
@@ -46,10 +47,8 @@ func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rate
 	if isExternal {
 		fault.MatchExternalFailures(measured.Faults, failovers, l.UseFailoverTimes, regions)
 	}
-	var grouping measure.Grouping
-	for index, meters := range l.dataset.GetMeterRanges(regions) {
-		grouping.Owners = append(grouping.Owners, measure.Owner{Server: regions[index].Server, EndMeter: meters.End})
-	}
+	finalRegions, _ := l.cluster.ListRegions(ctx) // Without them, later bursts are attributed to no server.
+	grouping := measure.Grouping{Owners: l.listOwners(regions), FinalOwners: l.listOwners(finalRegions)}
 	for _, record := range measured.Faults {
 		grouping.Windows = append(grouping.Windows, record.GetMeasureWindow(l.dataset))
 	}
@@ -75,6 +74,13 @@ func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rate
 	return result, nil
 }
 
+func (l *leader) listOwners(regions []driver.Region) (owners []measure.Owner) {
+	for index, meters := range l.dataset.GetMeterRanges(regions) {
+		owners = append(owners, measure.Owner{Server: regions[index].Server, EndMeter: meters.End})
+	}
+	return owners
+}
+
 // measureTrial runs the traffic and, beside it, everything that the leader does.
 func (l *leader) measureTrial(ctx context.Context, trial generator.Trial, clock traffic.Clock, measured *report.Trial) (maintenanceErrors measure.Errors, err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -88,7 +94,7 @@ func (l *leader) measureTrial(ctx context.Context, trial generator.Trial, clock 
 	running.Go(func() { measured.Faults = injector.Run(ctx) })
 	running.Go(func() { measured.History = monitor.Run(ctx, l.cluster, w, clock) })
 	running.Go(func() { maintenanceErrors = l.maintainRegions(ctx, w, clock) })
-	running.Go(func() { l.followProgress(ctx, w, clock) })
+	running.Go(func() { measured.GeneratorHistory = l.followProgress(ctx, w, clock) })
 	running.Go(func() { measured.StolenCPUSeconds = monitor.MeasureStealTime(ctx, w, clock) })
 	measured.Usage, err = l.fleet.RunTrial(ctx, trial)
 	if err != nil {
@@ -99,13 +105,14 @@ func (l *leader) measureTrial(ctx context.Context, trial generator.Trial, clock 
 }
 
 // followProgress reports once a second, or less often while the generators are
-// slow to answer.
-func (l *leader) followProgress(ctx context.Context, w *workload.Workload, clock traffic.Clock) {
+// slow to answer. It returns their counters.
+func (l *leader) followProgress(ctx context.Context, w *workload.Workload, clock traffic.Clock) (history monitor.History) {
+	previousCounters := map[string]driver.Counters{}
 	previousAt := -w.WarmupSeconds.ToDuration()
 	for at := previousAt + time.Second; at <= w.DurationSeconds.ToDuration() && clock.WaitUntil(ctx, at); at += time.Second {
 		progress, err := l.fleet.TakeProgress(ctx)
 		if err != nil {
-			return // the trial fails too, and reports it
+			break // the trial fails too, and reports it
 		}
 		at += (clock.GetTime() - at).Truncate(time.Second)
 		secondCount := int64((at - previousAt) / time.Second)
@@ -113,5 +120,8 @@ func (l *leader) followProgress(ctx context.Context, w *workload.Workload, clock
 		progress.WriteCount /= secondCount
 		l.Observer.ShowProgress(at, progress)
 		previousAt = at
+		history = append(history, monitor.Sample{At: at})
+		history[len(history)-1].AddCounters(progress.Counters, previousCounters)
 	}
+	return history
 }

@@ -66,8 +66,15 @@ const (
 	DiskReadBytes       Counter = "disk_read_bytes"
 	CopiedBytes         Counter = "copied_bytes"
 	CacheEvictedBytes   Counter = "cache_evicted_bytes"
-	RSSBytes            Counter = "rss_bytes"
-	UnflushedLogBytes   Counter = "unflushed_log_bytes"
+	// The next five are as in processors.Delays.
+	CollectionCount             Counter = "collection_count"
+	PageFaultCount              Counter = "page_fault_count"
+	PauseMilliseconds           Counter = "pause_ms"
+	SchedulingDelayMilliseconds Counter = "scheduling_delay_ms"
+	RunDelayMilliseconds        Counter = "run_delay_ms"
+
+	RSSBytes          Counter = "rss_bytes"
+	UnflushedLogBytes Counter = "unflushed_log_bytes"
 	// StartTime is any value that changes when the process restarts.
 	StartTime Counter = "start_time"
 	// StoredBytes is the size of one copy of the node's regions.

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	serviceName     = "Generator"
 	redialInterval  = 200 * time.Millisecond
 )

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
@@ -60,12 +61,22 @@ func New(config Config, store driver.Store) *Generator {
 
 // TakeProgress returns what has happened since its previous call.
 func (g *Generator) TakeProgress() measure.Progress {
-	return g.recorder.Load().TakeProgress()
+	progress, delays := g.recorder.Load().TakeProgress(), processors.GetDelays()
+	progress.Counters = map[string]driver.Counters{g.getName(): {
+		driver.CollectionCount:             float64(delays.CollectionCount),
+		driver.PageFaultCount:              float64(delays.PageFaultCount),
+		driver.PauseMilliseconds:           1000 * delays.PauseTime.Seconds(),
+		driver.SchedulingDelayMilliseconds: 1000 * delays.SchedulingDelay.Seconds(),
+		driver.RunDelayMilliseconds:        1000 * delays.RunDelay.Seconds(),
+	}}
+	return progress
 }
+
+func (g *Generator) getName() string { return fmt.Sprintf("generator-%d", g.config.Index) }
 
 // SummarizeTrial returns the results of the latest trial.
 func (g *Generator) SummarizeTrial(grouping measure.Grouping) measure.Summary {
-	return g.recorder.Load().Summarize(grouping)
+	return g.recorder.Load().Summarize(grouping, g.getName())
 }
 
 func (g *Generator) getAllColumns() oracle.Columns {

@@ -7,11 +7,13 @@ package measure
 
 import (
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/traffic"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 )
@@ -159,6 +161,8 @@ type Progress struct {
 	ReadLatency           Histogram
 	// These cover the whole trial.
 	FailedCount, WrongCount int64
+	// Counters holds the cumulative counters of each generator, by name.
+	Counters map[string]driver.Counters
 }
 
 // Accumulate adds the progress of another generator.
@@ -168,6 +172,7 @@ func (p *Progress) Accumulate(other *Progress) {
 	p.ReadLatency.Accumulate(other.ReadLatency)
 	p.FailedCount += other.FailedCount
 	p.WrongCount += other.WrongCount
+	maps.Copy(p.Counters, other.Counters)
 }
 
 // TakeProgress returns what has happened since its previous call.

@@ -6,11 +6,18 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 )
 
-// Owner is the server that, at the start of a trial, owns the meters from the previous
-// Owner's EndMeter to its own, exclusively.
+// Owner is the server that owns the meters from the previous Owner's EndMeter to its own, exclusively.
 type Owner struct {
 	Server   string
 	EndMeter int
+}
+
+// findServer returns the owner of the sample's meter, or "" if there is none.
+func findServer(owners []Owner, s sample) string {
+	if index := sort.Search(len(owners), func(index int) bool { return owners[index].EndMeter > int(s.meter) }); index < len(owners) {
+		return owners[index].Server
+	}
+	return ""
 }
 
 // ServerSummary holds the calm latencies of the single-row requests to one server.
@@ -47,9 +54,8 @@ func (r *Recorder) groupByServer(grouping Grouping, isSelected func(*workload.Op
 			continue
 		}
 		for sample, latency := range log.iterateSamples(0) {
-			index := sort.Search(len(owners), func(index int) bool { return owners[index].EndMeter > int(sample.meter) })
-			if index < len(owners) && isCalm(grouping.Windows, sample.getScheduledAt()) {
-				histograms[owners[index].Server].recordLatency(latency, 1)
+			if histogram, found := histograms[findServer(owners, sample)]; found && isCalm(grouping.Windows, sample.getScheduledAt()) {
+				histogram.recordLatency(latency, 1)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -30,8 +31,8 @@ func (w *Window) isAffected(meter int) bool {
 // Grouping defines the subsets of requests that a Summary describes.
 type Grouping struct {
 	Windows []Window
-	// Owners covers all meters, in ascending order.
-	Owners []Owner
+	// Owners covers all meters, in ascending order, at the start of the trial, and FinalOwners at its end.
+	Owners, FinalOwners []Owner
 }
 
 func isCalm(windows []Window, at time.Duration) bool {
@@ -45,6 +46,7 @@ type Summary struct {
 	Operations []OperationSummary
 	Windows    []WindowSummary
 	Servers    map[string]*ServerSummary
+	SlowReads  SlowReads
 	// Lag is the delay from the scheduled to the actual send time.
 	Lag Histogram
 	// Failures and Violations include the warm-up.
@@ -75,13 +77,13 @@ type WindowSummary struct {
 	AffectedReadCount, AffectedSlowReadCount int64
 }
 
-// Summarize returns the results of the trial.
-func (r *Recorder) Summarize(grouping Grouping) Summary {
+// Summarize returns the results of the trial for the named generator.
+func (r *Recorder) Summarize(grouping Grouping, generator string) Summary {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	windows := grouping.Windows
 	summary := Summary{Windows: make([]WindowSummary, len(windows)), Lag: r.lag.exportHistogram(), Failures: r.failures, Violations: r.violations}
-	summary.Servers = r.summarizeServers(grouping)
+	summary.Servers, summary.SlowReads = r.summarizeServers(grouping), r.groupSlowReads(grouping, generator)
 	for index := range r.logs {
 		log := &r.logs[index]
 		summary.Operations = append(summary.Operations, log.summarizeSamples(r.duration, windows))
@@ -171,6 +173,7 @@ func (s *Summary) Accumulate(other *Summary) {
 	for name, server := range s.Servers {
 		server.Accumulate(other.Servers[name])
 	}
+	maps.Copy(s.SlowReads, other.SlowReads)
 	s.Lag.Accumulate(other.Lag)
 	s.Failures.Accumulate(other.Failures)
 	s.Violations.Accumulate(other.Violations)

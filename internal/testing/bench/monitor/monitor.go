@@ -37,9 +37,9 @@ type Sample struct {
 // NodeState is what decides the cost of a node's failure.
 type NodeState struct{ RSSBytes, UnflushedLogBytes float64 }
 
-// addCounters fills in the sample from the nodes' answers, and stores those in
+// AddCounters fills in the sample from the nodes' answers, and stores those in
 // previous.
-func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
+func (s *Sample) AddCounters(answers, previous map[string]driver.Counters) {
 	s.Increases, s.Nodes = map[string]driver.Counters{}, map[string]NodeState{}
 	for name, counters := range answers {
 		increases := driver.Counters{}
@@ -104,7 +104,7 @@ func Run(ctx context.Context, cluster driver.Cluster, w *workload.Workload, cloc
 			defer cancel()
 			answers := cluster.GetCounters(ctx)
 			earlier.Wait()
-			sample.addCounters(answers, previous)
+			sample.AddCounters(answers, previous)
 		})
 		pending.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, sampleTimeout)

@@ -19,7 +19,7 @@ func TestIncreasesSurviveSilenceRestartAndReordering(t *testing.T) {
 	history, previous := make(History, len(answers)), map[string]driver.Counters{}
 	for index := range history {
 		history[index].At = time.Duration(index) * time.Second
-		history[index].addCounters(answers[index], previous)
+		history[index].AddCounters(answers[index], previous)
 	}
 	require.Equal(t, driver.Counters{driver.ReadCount: 10}, history.GetIncreases(0, time.Second))
 	require.Equal(t, driver.Counters{driver.ReadCount: 20}, history.GetIncreases(0, 3*time.Second))

@@ -199,6 +199,12 @@ func convertMetrics(values map[string]float64) driver.Counters {
 		driver.CacheEvictedBytes:   values["regiondb_cache_evicted_bytes_total"],
 		driver.UnflushedLogBytes:   values["regiondb_log_bytes"],
 		driver.StoredBytes:         values["regiondb_file_bytes"],
+
+		driver.CollectionCount:             values["regiondb_garbage_collections_total"],
+		driver.PageFaultCount:              values["regiondb_page_faults_total"],
+		driver.PauseMilliseconds:           values["regiondb_pause_microseconds_total"] / 1000,
+		driver.SchedulingDelayMilliseconds: values["regiondb_scheduling_delay_microseconds_total"] / 1000,
+		driver.RunDelayMilliseconds:        values["regiondb_run_delay_microseconds_total"] / 1000,
 	}
 	for metric, value := range values {
 		name, _, _ := strings.Cut(metric, ":")

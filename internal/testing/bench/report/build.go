@@ -23,10 +23,10 @@ const maxStolenCores = 0.25
 
 // Trial is everything that was measured in one trial.
 type Trial struct {
-	Workload *workload.Workload
-	Summary  measure.Summary
-	Usage    generator.Usage
-	History  monitor.History
+	Workload                  *workload.Workload
+	Summary                   measure.Summary
+	Usage                     generator.Usage
+	History, GeneratorHistory monitor.History
 	// StolenCPUSeconds is the steal time of the leader's machine in the measured window.
 	StolenCPUSeconds float64
 	// Faults corresponds to Summary.Windows.
@@ -66,6 +66,7 @@ func Build(trial *Trial) *Report {
 	r.addOperations(trial)
 	r.addFaults(trial)
 	r.addServers(trial)
+	r.addBursts(trial)
 	r.assessGenerator(trial.Usage.DroppedCount)
 	if stolenCores := r.StolenCPUSeconds / r.DurationSeconds; stolenCores > maxStolenCores {
 		r.AddNote("The hypervisor withheld %.1f cores from this machine, and the latencies include those stalls.", stolenCores)

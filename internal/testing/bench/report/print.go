@@ -51,6 +51,7 @@ func (r *Report) Print(output io.Writer) {
 	printLines(output, "note", r.Notes)
 	printLines(output, "failed", r.FailureExamples)
 	printLines(output, "wrong", r.WrongExamples)
+	r.Bursts.printSummary(output)
 	fmt.Fprintf(output, "\n%s of %s single-row reads slow (calm p99 %.2f ms), %d operations failed, %d replies wrong\n",
 		humanize.Comma(r.SlowReadCount), humanize.Comma(r.ReadCount), r.Reads.Calm.P99Milliseconds, r.FailedCount, r.WrongCount)
 }

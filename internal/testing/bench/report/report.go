@@ -36,6 +36,7 @@ type Report struct {
 	Calm CalmRequests `json:"calm"`
 	// Servers is in descending order of ExcessSlowReadCount.
 	Servers []Server `json:"servers"`
+	Bursts  Bursts   `json:"bursts"`
 
 	// CoordinatorClientRequestCount counts connections and writes from clients to a coordinator.
 	CoordinatorClientRequestCount int64 `json:"coordinator_client_request_count"`
