@@ -16,7 +16,9 @@ type locationCache struct {
 	// clusterID is 0 until the first load.
 	clusterID uint64
 	tables    map[string]cachedTable
-	servers   map[uint64]cachedServer
+	// sharesTables is set while tables is the map of the previous state.
+	sharesTables bool
+	servers      map[uint64]cachedServer
 	// serversVersion is a catalog version all of whose changes are in servers.
 	serversVersion int64
 	// replaced is closed when the client has a newer state.
@@ -63,20 +65,24 @@ func (c *locationCache) isRerouted(tableName string, previous *route) bool {
 	return current.location != previous.location
 }
 
+// unshareTables returns tables for a change. It copies the map once for each state.
+func (c *locationCache) unshareTables() map[string]cachedTable {
+	if c.sharesTables {
+		c.tables, c.sharesTables = maps.Clone(c.tables), false
+	}
+	return c.tables
+}
+
 // addTable begins to cache the table in the reply to a load.
 func (c *locationCache) addTable(name string, update *pb.RouteUpdate) {
 	for tableID := range update.Routes {
 		if c.tables[name].id != tableID {
-			c.tables = maps.Clone(c.tables)
-			c.tables[name] = cachedTable{tableID, update.Version, catalog.RangeMap[catalog.Location]{}}
+			c.unshareTables()[name] = cachedTable{tableID, update.Version, catalog.RangeMap[catalog.Location]{}}
 		}
 	}
 }
 
-func (c *locationCache) evictTable(name string) {
-	c.tables = maps.Clone(c.tables)
-	delete(c.tables, name)
-}
+func (c *locationCache) evictTable(name string) { delete(c.unshareTables(), name) }
 
 // updateTable applies the answer to a request about the cached table with name.
 // If the sender knows no such table and its catalog is not older than the
@@ -98,8 +104,7 @@ func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompl
 	if isCompleteDelta {
 		table.version = max(table.version, update.Version)
 	}
-	c.tables = maps.Clone(c.tables)
-	c.tables[name] = table
+	c.unshareTables()[name] = table
 	return nil
 }
 

@@ -67,7 +67,7 @@ func (r *router) updateCache(update func(next *locationCache) error) error {
 	defer r.mutex.Unlock()
 	previous := r.cache.Load()
 	next := *previous
-	next.replaced = make(chan struct{})
+	next.replaced, next.sharesTables = make(chan struct{}), true
 	err := update(&next)
 	r.cache.Store(&next)
 	if len(next.servers) > 0 {

@@ -27,10 +27,10 @@ func (n *incarnation) followAssignments() {
 			return
 		}
 		n.openAssignedRegions(snapshot, version)
-		version = snapshot.GetVersion()
-		for _, owned := range n.index.Load().sorted {
-			n.applyTable(owned, snapshot)
+		if snapshot.HasTableChangeSince(version) {
+			n.applyTables(n.index.Load().sorted)
 		}
+		version = snapshot.GetVersion()
 	}
 }
 
@@ -46,7 +46,8 @@ func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot, sinceVersi
 			n.openAssignedRegions(n.server.catalog.GetSnapshot(), snapshot.GetVersion())
 		})
 	}
-	var regionIDs []uint64
+	var regionIDs, movedIDs []uint64
+	var movedRegions []metastore.Region
 	for _, route := range routes {
 		owned := n.index.Load().byID[route.RegionId]
 		if _, isOpening := n.opening[route.RegionId]; isOpening || owned != nil && owned.route.Epoch >= route.Epoch {
@@ -54,10 +55,13 @@ func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot, sinceVersi
 		}
 		n.opening[route.RegionId] = nil
 		if moved, isFound := n.findMovedRegion(route); isFound {
-			startOpening([]uint64{route.RegionId}, []metastore.Region{moved})
+			movedIDs, movedRegions = append(movedIDs, route.RegionId), append(movedRegions, moved)
 		} else {
 			regionIDs = append(regionIDs, route.RegionId)
 		}
+	}
+	if len(movedIDs) > 0 {
+		startOpening(movedIDs, movedRegions)
 	}
 	for batch := range slices.Chunk(regionIDs, manifestBatchSize) {
 		startOpening(batch, nil)
@@ -108,6 +112,7 @@ func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastor
 		})
 	}
 	group.Wait()
+	n.publishRegions()
 	return failedIDs
 }
 
@@ -118,6 +123,7 @@ func (n *incarnation) isListedInCatalog(regionID uint64) bool {
 		func(route *pb.Route) bool { return route.RegionId == regionID })
 }
 
+// openRegion must be followed by publishRegions.
 func (n *incarnation) openRegion(stored metastore.Region, slots replaySlots) error {
 	// An older catalog may not show that the table was dropped.
 	if _, err := n.server.catalog.WaitForVersion(n.ctx, stored.Route.Version); err != nil {
@@ -147,10 +153,8 @@ func (n *incarnation) openRegion(stored metastore.Region, slots replaySlots) err
 			return err
 		}
 	}
-	owned.applyWriteRules(n.server.catalog.GetSnapshot().GetTable(stored.Route.TableId))
 	n.feeder.reconcileFeed(owned)
-	n.publishRegion(owned)
-	n.applyTable(owned, n.server.catalog.GetSnapshot())
+	n.enqueueRegion(owned)
 	return nil
 }
 
@@ -179,6 +183,7 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 			isFinal, err := n.server.logReader.IsFinal(n.ctx, owned.GetUndecidedLog())
 			if isFinal {
 				err = n.openRegion(stored, newReplaySlots())
+				n.publishRegions()
 			} else if err == nil {
 				err = owned.commitUndecidedClock(&stored)
 			}

@@ -2,16 +2,20 @@ package server
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
+
+// An opened region waits for others for about ten times as long as a new index takes to build.
+const minPublishDelay, publishDelayPerRegion = time.Millisecond, 2 * time.Microsecond
 
 // ownedRegion is an open region of one incarnation at one epoch.
 type ownedRegion struct {
@@ -45,27 +49,32 @@ type regionBounds struct {
 	startKey, endKey []byte
 }
 
-// replaceRegions returns an index in which added, unless nil, replaces x.sorted[start:end]. It
-// reads none of the other regions, because a takeover calls it for each of hundreds.
-func (x *regionIndex) replaceRegions(start, end int, added *ownedRegion) *regionIndex {
-	next := &regionIndex{
-		sorted: slices.Concat(x.sorted[:start], x.sorted[end:]), bounds: slices.Concat(x.bounds[:start], x.bounds[end:]),
-		byID: maps.Clone(x.byID),
+// newRegionIndex reads every region, so its callers apply many changes at once.
+func newRegionIndex(sorted []*ownedRegion) *regionIndex {
+	x := &regionIndex{sorted: sorted, byID: make(map[uint64]*ownedRegion, len(sorted)), bounds: make([]regionBounds, len(sorted))}
+	for index, owned := range sorted {
+		route := owned.route
+		x.byID[route.RegionId], x.bounds[index] = owned, regionBounds{route.TableId, route.StartKey, route.EndKey}
 	}
-	for _, removed := range x.sorted[start:end] {
-		delete(next.byID, removed.route.RegionId)
+	packKeys(x.bounds)
+	return x
+}
+
+// addRegions returns an index with added, which do not overlap each other, and the regions that
+// they replace: retired parents and earlier epochs that still await their removal.
+func (x *regionIndex) addRegions(added []*ownedRegion) (_ *regionIndex, replaced []*ownedRegion) {
+	slices.SortFunc(added, func(a, b *ownedRegion) int {
+		return cmp.Or(cmp.Compare(a.route.TableId, b.route.TableId), bytes.Compare(a.route.StartKey, b.route.StartKey))
+	})
+	sorted, cursor := make([]*ownedRegion, 0, len(x.sorted)+len(added)), 0
+	for _, owned := range added {
+		start := max(cursor, x.findFirstCandidate(&clientrpc.Target{TableID: owned.route.TableId, Key: owned.route.StartKey}))
+		sorted = append(append(sorted, x.sorted[cursor:start]...), owned)
+		for cursor = start; cursor < len(x.sorted) && haveCommonKeys(x.sorted[cursor].route, owned.route); cursor++ {
+			replaced = append(replaced, x.sorted[cursor])
+		}
 	}
-	if added == nil {
-		return next
-	}
-	if next.byID == nil {
-		next.byID = map[uint64]*ownedRegion{}
-	}
-	route := added.route
-	next.byID[route.RegionId], next.sorted = added, slices.Insert(next.sorted, start, added)
-	next.bounds = slices.Insert(next.bounds, start, regionBounds{route.TableId, route.StartKey, route.EndKey})
-	packKeys(next.bounds)
-	return next
+	return newRegionIndex(append(sorted, x.sorted[cursor:]...)), replaced
 }
 
 func packKeys(bounds []regionBounds) {
@@ -120,25 +129,38 @@ func (b *regionBounds) startsAfter(target *clientrpc.Target) bool {
 	return bytes.Compare(b.startKey, target.Key) > 0
 }
 
-// publishRegion makes an opened region serve. It closes the region instead if
-// the incarnation has ended.
-func (n *incarnation) publishRegion(owned *ownedRegion) {
-	defer n.server.changed.notifyOpening(owned.route.RegionId)
+// enqueueRegion leaves an opened region to publishRegions, which the caller must also call once
+// its other regions are open. The timer keeps a slow one from delaying the rest.
+func (n *incarnation) enqueueRegion(owned *ownedRegion) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	delete(n.opening, owned.route.RegionId)
-	if n.ctx.Err() != nil {
+	if n.unpublished = append(n.unpublished, owned); len(n.unpublished) == 1 {
+		time.AfterFunc(minPublishDelay+time.Duration(len(n.index.Load().sorted))*publishDelayPerRegion, n.publishRegions)
+	}
+}
+
+// publishRegions makes the enqueued regions serve. It closes them instead if the incarnation has ended.
+func (n *incarnation) publishRegions() {
+	n.mutex.Lock()
+	added := n.unpublished
+	closed := added
+	if n.unpublished = nil; len(added) > 0 && n.ctx.Err() == nil {
+		for _, owned := range added {
+			owned.applyWriteRules(n.server.catalog.GetSnapshot().GetTable(owned.route.TableId))
+		}
+		var index *regionIndex
+		index, closed = n.index.Load().addRegions(added)
+		defer n.applyTables(added)
+		n.index.Store(index)
+	}
+	for _, owned := range closed {
 		owned.Close()
-		return
 	}
-	// A retired parent or an earlier epoch may still await its removal.
-	index := n.index.Load()
-	start := index.findFirstCandidate(&clientrpc.Target{TableID: owned.route.TableId, Key: owned.route.StartKey})
-	end := start
-	for ; end < len(index.sorted) && haveCommonKeys(index.sorted[end].route, owned.route); end++ {
-		index.sorted[end].Close()
+	for _, owned := range added {
+		delete(n.opening, owned.route.RegionId)
+		n.server.changed.notifyOpening(owned.route.RegionId)
 	}
-	n.index.Store(index.replaceRegions(start, end, owned))
+	n.mutex.Unlock()
 }
 
 func haveCommonKeys(a, b *pb.Route) bool {
@@ -155,13 +177,11 @@ func (n *incarnation) removeRegions(removed ...*ownedRegion) {
 	defer n.server.changed.NotifyAll()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	index := n.index.Load()
+	isRemoved := map[*ownedRegion]bool{}
 	for _, owned := range removed {
-		if start := slices.Index(index.sorted, owned); start >= 0 {
-			index = index.replaceRegions(start, start+1, nil)
-		}
+		isRemoved[owned] = true
 	}
-	n.index.Store(index)
+	n.index.Store(newRegionIndex(slices.DeleteFunc(slices.Clone(n.index.Load().sorted), func(owned *ownedRegion) bool { return isRemoved[owned] })))
 	for _, owned := range removed {
 		owned.isRetired.Store(true)
 		owned.Close()

@@ -2,22 +2,28 @@ package server
 
 import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// applyTable closes a region whose table was dropped, and brings the schema of
-// any other up to the catalog's.
-func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot) {
-	if snapshot.GetVersion() < owned.route.Version {
-		return
+// applyTables closes those of regions whose table was dropped, and brings the schemas of
+// the others up to the catalog's. A region opens only once the catalog has its route.
+func (n *incarnation) applyTables(regions []*ownedRegion) {
+	snapshot := n.server.catalog.GetSnapshot()
+	var dropped []*ownedRegion
+	for _, owned := range regions {
+		if table := snapshot.GetTable(owned.route.TableId); table != nil {
+			n.applyTable(owned, table)
+		} else {
+			dropped = append(dropped, owned)
+		}
 	}
-	table := snapshot.GetTable(owned.route.TableId)
-	if table == nil {
-		n.removeRegions(owned)
-		return
+	if len(dropped) > 0 {
+		n.removeRegions(dropped...)
 	}
+}
+
+func (n *incarnation) applyTable(owned *ownedRegion, table *pb.Table) {
 	owned.applyWriteRules(table)
 	if !owned.isBehindSchema(table) || !owned.isChangingSchema.CompareAndSwap(false, true) {
 		return
@@ -32,7 +38,7 @@ func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot)
 		owned.isChangingSchema.Store(false)
 		n.server.changed.NotifyAll()
 		if n.index.Load().byID[owned.route.RegionId] == owned {
-			n.applyTable(owned, n.server.catalog.GetSnapshot())
+			n.applyTables([]*ownedRegion{owned})
 		}
 	})
 }

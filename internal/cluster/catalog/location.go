@@ -74,6 +74,9 @@ func UpdateLocations(locations *RangeMap[Location], packed []byte) (*RangeMap[Lo
 		entriesPool.Put(entries)
 	}()
 	err := unpackLocations(packed, func(entry Entry[Location]) { *entries = append(*entries, entry) })
+	if len(*entries) == 0 {
+		return locations, err
+	}
 	return locations.overlayEntries(*entries), err
 }
 

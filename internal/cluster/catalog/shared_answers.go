@@ -47,9 +47,14 @@ type routeSubset struct {
 }
 
 func (s *Snapshot) packRoutes(subset routeSubset) []byte {
-	packed, _ := computeOnce(s.shared, subset, func() ([]byte, error) {
+	pack := func() ([]byte, error) {
 		return packLocations(s.routes[subset.tableID].iterateChunks(subset.firstChunk, subset.endChunk, subset.sinceVersion)), nil
-	})
+	}
+	if subset.endChunk-subset.firstChunk > 1 { // Many small tables would displace the costly answers.
+		packed, _ := computeOnce(s.shared, subset, pack)
+		return packed
+	}
+	packed, _ := pack()
 	return packed
 }
 

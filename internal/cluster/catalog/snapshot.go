@@ -116,6 +116,9 @@ func (s *Snapshot) HasFailureSince(version int64) bool {
 	return max(s.departureVersion, s.failoverVersion) > version
 }
 
+// HasTableChangeSince reports whether a table was added, changed or removed after version.
+func (s *Snapshot) HasTableChangeSince(version int64) bool { return s.tablesVersion > version }
+
 // ListRoutesOf returns the routes newer than sinceVersion that name incarnation, by
 // table id and key.
 func (s *Snapshot) ListRoutesOf(incarnation uint64, sinceVersion int64) []*pb.Route {
@@ -135,7 +138,7 @@ func (s *Snapshot) GetDeltaSince(sinceVersion int64) *pb.CatalogDelta {
 	for tableID, entry := range s.iterateAllSince(sinceVersion) {
 		delta.Routes = append(delta.Routes, convertToRoute(tableID, entry))
 	}
-	if s.tablesVersion > sinceVersion {
+	if s.HasTableChangeSince(sinceVersion) {
 		delta.HasTables, delta.Tables = true, s.ListTables()
 	}
 	delta.Servers, delta.RemovedServerIds = s.listServerChanges(sinceVersion)

@@ -3,6 +3,7 @@ package logstore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,11 @@ type chunkKey struct {
 func (c *chunk) buildIndex() {
 	c.offsetsByRegion = map[uint64][]uint32{}
 	for offset := 0; offset < len(c.records); {
-		record, _ := DecodeRecord(c.records[offset:])
+		record, ok := DecodeRecord(c.records[offset:])
+		if !ok {
+			c.err = fmt.Errorf("log %d has a partial record at position %d", c.key.incarnation, c.key.span.Start+uint64(offset))
+			return
+		}
 		c.offsetsByRegion[record.RegionID] = append(c.offsetsByRegion[record.RegionID], uint32(offset))
 		offset += record.GetSize()
 	}
@@ -58,8 +63,8 @@ func (c *chunk) selectRecords(filter *pb.RecordFilter) []byte {
 	return selected
 }
 
-// chunkCache holds recently loaded chunks. It is empty outside recoveries.
-type chunkCache struct {
+// ChunkCache holds recently loaded chunks. It is empty outside recoveries.
+type ChunkCache struct {
 	loadSlots     chan struct{}
 	capacityBytes int
 
@@ -69,13 +74,23 @@ type chunkCache struct {
 	loadedBytes int
 }
 
-func newChunkCache(capacityBytes int64) *chunkCache {
+// NewChunkCache returns a cache of at most maxCachedBytes, which capacityBytes=0 selects.
+func NewChunkCache(capacityBytes int64) *ChunkCache {
 	capacityBytes = min(cmp.Or(capacityBytes, maxCachedBytes), maxCachedBytes)
-	return &chunkCache{capacityBytes: int(capacityBytes), loadSlots: make(chan struct{}, maxConcurrentLoads), chunks: map[chunkKey]*chunk{}}
+	return &ChunkCache{capacityBytes: int(capacityBytes), loadSlots: make(chan struct{}, maxConcurrentLoads), chunks: map[chunkKey]*chunk{}}
+}
+
+// SelectRecords answers a request with a filter. read returns the answer without that filter.
+func (c *ChunkCache) SelectRecords(ctx context.Context, request *pb.ReadLogRequest, read func() ([]byte, error)) (*pb.ReadLogResponse, error) {
+	cached, err := c.getChunk(ctx, chunkKey{request.Incarnation, Range{request.StartPosition, request.EndPosition}}, read)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ReadLogResponse{Records: cached.selectRecords(request.Filter), NextPosition: request.StartPosition + uint64(len(cached.records))}, nil
 }
 
 // getChunk returns the chunk for key. Concurrent callers share one call of read.
-func (c *chunkCache) getChunk(ctx context.Context, key chunkKey, read func() ([]byte, error)) (*chunk, error) {
+func (c *ChunkCache) getChunk(ctx context.Context, key chunkKey, read func() ([]byte, error)) (*chunk, error) {
 	c.mutex.Lock()
 	cached, found := c.chunks[key]
 	if !found {
@@ -94,7 +109,7 @@ func (c *chunkCache) getChunk(ctx context.Context, key chunkKey, read func() ([]
 	}
 }
 
-func (c *chunkCache) loadChunk(added *chunk, read func() ([]byte, error)) {
+func (c *ChunkCache) loadChunk(added *chunk, read func() ([]byte, error)) {
 	defer close(added.loaded)
 	c.loadSlots <- struct{}{}
 	added.records, added.err = read()
@@ -119,7 +134,7 @@ func (c *chunkCache) loadChunk(added *chunk, read func() ([]byte, error)) {
 	})
 }
 
-func (c *chunkCache) evictChunk(key chunkKey) {
+func (c *ChunkCache) evictChunk(key chunkKey) {
 	if index := slices.Index(c.loaded, c.chunks[key]); index >= 0 {
 		c.loadedBytes -= cap(c.loaded[index].records)
 		c.loaded = slices.Delete(c.loaded, index, index+1)

@@ -134,9 +134,5 @@ func (s *Store) handleRead(ctx context.Context, request *pb.ReadLogRequest) (*pb
 		records, err := read()
 		return &pb.ReadLogResponse{Records: records, NextPosition: span.Start + uint64(len(records))}, err
 	}
-	cached, err := s.chunks.getChunk(ctx, chunkKey{request.Incarnation, span}, read)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.ReadLogResponse{Records: cached.selectRecords(request.Filter), NextPosition: span.Start + uint64(len(cached.records))}, nil
+	return s.chunks.SelectRecords(ctx, request, read)
 }

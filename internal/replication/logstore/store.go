@@ -54,7 +54,7 @@ type Counters struct {
 // Store is one process's replica store. It is safe for concurrent use.
 type Store struct {
 	config       Config
-	chunks       *chunkCache
+	chunks       *ChunkCache
 	grown        chan struct{}
 	stopped      chan struct{}
 	queueChanged wakeup.Signal
@@ -89,7 +89,7 @@ func Open(config Config) (*Store, error) {
 	config.FileBytes = cmp.Or(config.FileBytes, defaultFileBytes)
 	s := &Store{
 		config:                config,
-		chunks:                newChunkCache(config.CacheBytes),
+		chunks:                NewChunkCache(config.CacheBytes),
 		grown:                 make(chan struct{}, 1),
 		stopped:               make(chan struct{}),
 		logs:                  map[uint64]logIndex{},

@@ -23,6 +23,9 @@ const (
 	// hedgeDelay is how long a read waits before it also asks the next server.
 	hedgeDelay  = 300 * time.Millisecond
 	readTimeout = 10 * time.Second
+	// A range of up to maxSharedBytes is fetched once for all regions, and a larger one region by region.
+	maxSharedBytes   = 128 << 10
+	sharedCacheBytes = 16 * maxSharedBytes
 )
 
 // Reader replays recovered logs. It is safe for concurrent use.
@@ -31,13 +34,14 @@ type Reader struct {
 	limiter     *processors.Limiter
 	// stateReads lets the regions of one takeover share a read of the log's state.
 	stateReads *singleflight.Group
+	chunks     *logstore.ChunkCache
 	// suffixes holds, by incarnation, what SkipPrefix has left of a log.
 	suffixes map[uint64]storedState
 }
 
 // NewReader returns a reader whose replays hold a slot of limiter while they apply records.
 func NewReader(environment Environment, limiter *processors.Limiter) *Reader {
-	return &Reader{environment: environment, limiter: limiter, stateReads: &singleflight.Group{}}
+	return &Reader{environment: environment, limiter: limiter, stateReads: &singleflight.Group{}, chunks: logstore.NewChunkCache(sharedCacheBytes)}
 }
 
 // SkipPrefix returns a reader whose replays of the log of incarnation start at position.
@@ -174,15 +178,32 @@ func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *
 	}
 	for position := segment.StartPosition; position < segment.EndPosition; {
 		request := &pb.ReadLogRequest{Incarnation: incarnation, StartPosition: position, EndPosition: segment.EndPosition, Filter: filter}
-		response, sourceID, err := r.environment.readChunk(ctx, serverIDs, request)
+		response, err := r.readRecords(ctx, serverIDs, request)
 		if err != nil {
 			return segmentRecords{err: err}
 		}
-		index := slices.Index(serverIDs, sourceID)
-		serverIDs[0], serverIDs[index] = sourceID, serverIDs[0]
 		fetched.chunks, position = append(fetched.chunks, response.Records), response.NextPosition
 	}
 	return fetched
+}
+
+// readRecords moves the server that has answered to the front of serverIDs.
+func (r *Reader) readRecords(ctx context.Context, serverIDs []uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+	read := func(request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+		response, sourceID, err := r.environment.readChunk(ctx, serverIDs, request)
+		if err == nil {
+			index := slices.Index(serverIDs, sourceID)
+			serverIDs[0], serverIDs[index] = sourceID, serverIDs[0]
+		}
+		return response, err
+	}
+	if request.EndPosition-request.StartPosition > maxSharedBytes {
+		return read(request)
+	}
+	return r.chunks.SelectRecords(ctx, request, func() ([]byte, error) {
+		response, err := read(&pb.ReadLogRequest{Incarnation: request.Incarnation, StartPosition: request.StartPosition, EndPosition: request.EndPosition})
+		return response.GetRecords(), err
+	})
 }
 
 func (s segmentRecords) applyRecords(fragments *assembler, apply func(sequence uint64, payload []byte) error) error {
