@@ -191,7 +191,7 @@ func decodeStatus(source *pb.ClusterStatus) Status {
 		UnavailableRegionCount: source.GetUnavailableRegionCount(), UnderReplicatedCount: source.GetUnderReplicatedCount(),
 		Settings: Settings{source.GetSettings().GetCompactionPaused(), source.GetSettings().GetBalancerPaused()},
 		Awaited:  append([]string{}, source.GetBlockers()...), Events: []Event{}, Remedy: decodeRemedy(source.GetProposal()),
-		Time: time.UnixMicro(source.GetClusterMicroseconds()), ExpiryHeld: source.GetIsExpiryHeld(),
+		Time: time.UnixMicro(source.GetClusterMicroseconds()), ExpiryHeld: source.GetIsExpiryFrozen(),
 		Cuts: append([]string{}, source.GetCuts()...), ReadOnlyRegionCount: source.GetReadOnlyRegionCount(),
 		RackViolationCount: source.GetRackViolationCount(), RackWarnings: append([]string{}, source.GetRackWarnings()...),
 		ClockWarnings: append([]string{}, source.GetClockWarnings()...),

@@ -31,12 +31,12 @@ The files that the review named had 1,194 lines.
 
 | Files | Lines | What still needs them |
 | --- | --- | --- |
-| `clustertime/{steps,holds}.go` | 159 | The history of repairs, slow intervals and freezes. One writer might save 60. |
+| `clustertime/{steps,freezes}.go` | 159 | The history of repairs, slow intervals and freezes. One writer might save 60. |
 | `clustertime/{start,server_clocks}.go` | 182 | Timestamps still follow the clocks after a long stop, so [L43](bug-L43-late-restart.md)'s tie remains. |
 | `dedup/{unused_times,horizon}.go` | 231 | Callers' request ids |
 | `region/stalled_clock.go` | 162 | K10, and running beside 0.5.0 |
 | `region/{copy_expiry,replay_clock}.go`, `replicate/source_clock.go`, `admin_restore_clocks.go` | 216 | Regions' clocks can still be in the future: from a source cluster, from stored data, and before a repair. |
-| Both `expiry_hold.go`, `consumer/clocks.go` | 244 | Snapshots, backups and segments of earlier releases |
+| Both `expiry_freeze.go`, `consumer/clocks.go` | 244 | Snapshots, backups and segments of earlier releases |
 
 The rate in readings and error bounds, the stored bound, the repair of cluster time, a mixed group of keepers and the checks at finalization would add an estimated 300.
 

@@ -27,7 +27,7 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 	if _, _, err := defineTable(request.Table, 0, nil); err != nil {
 		return err
 	}
-	table.HoldsExpiry = source.GetHoldsExpiry()
+	table.FreezesExpiry = source.GetFreezesExpiry()
 	now, err := readClusterTime(a.timeKeeper)
 	if err != nil {
 		return err

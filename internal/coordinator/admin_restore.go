@@ -60,14 +60,14 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 			return a.restoreTable(ctx, request, resolved, func(definition *pb.Table) {
 				definition.Grants, definition.FormerIds, definition.Schema.ChangeRetentionMicroseconds = restore.Grants, nil, 0
 				delete(definition.Attributes, row.ProtectionAttribute)
-				definition.Follower, definition.IsTemporary, definition.HoldsExpiry = restore.Follower, restore.IsTemporary, restore.IsTemporary && restore.HoldsExpiry
+				definition.Follower, definition.IsTemporary, definition.FreezesExpiry = restore.Follower, restore.IsTemporary, restore.IsTemporary && restore.FreezesExpiry
 			})
 		})
 	}
 	if err != nil {
 		return nil, err
 	}
-	if restore.HoldsExpiry && a.tracker.getCatalog().GetTableByName(request.Table).GetHoldsExpiry() {
+	if restore.FreezesExpiry && a.tracker.getCatalog().GetTableByName(request.Table).GetFreezesExpiry() {
 		return queryCluster(a.tracker, func(c clusterView) *pb.RestoreResult { return c.describeClone(resolved.SnapshotId, restore.FreezeTime) }), nil
 	}
 	return a.reportExpiredCells(ctx, request, resolved.SnapshotId, keys), nil
@@ -115,20 +115,20 @@ func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys r
 	}
 	parts = slices.DeleteFunc(parts, func(part metastore.SnapshotPart) bool { return part.GetKeys().Intersect(keys).IsEmpty() })
 	var files []*pb.StoredFile
-	holdTime := a.timeKeeper.ReadClock().GetHoldTime()
+	freezeTime := a.timeKeeper.ReadClock().GetFreezeTime()
 	var checkpointRevision int64
-	if holdTime != 0 {
+	if freezeTime != 0 {
 		if checkpointRevision, err = a.store.GetTimeCheckpointRevision(ctx); err != nil {
 			return snapshot, nil, err
 		}
 	}
 	for index, part := range parts {
-		parts[index], files = part.InferHoldTime(snapshot, holdTime, checkpointRevision), append(files, listStoredFiles(part.Manifest)...)
+		parts[index], files = part.InferFreezeTime(snapshot, freezeTime, checkpointRevision), append(files, listStoredFiles(part.Manifest)...)
 		// The id is the revision of the snapshot's creation. A repair and a new expiry raise the later revisions too.
-		isAmbiguous := parts[index].Manifest.HoldTime != part.Manifest.HoldTime && !snapshot.IsDroppedTable() && snapshot.Id < uint64(checkpointRevision)
+		isAmbiguous := parts[index].Manifest.FreezeTime != part.Manifest.FreezeTime && !snapshot.IsDroppedTable() && snapshot.Id < uint64(checkpointRevision)
 		if isAmbiguous && snapshot.Table.Schema.HasTTL() {
 			return snapshot, nil, rpc.Errorf(rpc.CodeInvalid,
-				"snapshot %q does not record whether it is from the current hold of expiry, so its cells may have expired before that hold; repeat this after `regiondb clock confirm`", snapshot.Name)
+				"snapshot %q does not record whether it is from the current freeze of expiry, so its cells may have expired before that freeze; repeat this after `regiondb clock confirm`", snapshot.Name)
 		}
 	}
 	survey, _ := a.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having its copies.
@@ -187,8 +187,8 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		for index, part := range parts {
 			startKeys[index], parts[index].SnapshotPart = part.StartKey, proto.CloneOf(part.SnapshotPart)
 			parts[index].Manifest.AdvanceClock(table.GetRestoreTime(now))
-			if freezeTime := request.GetRestoreSnapshot().GetFreezeTime(); table.HoldsExpiry && freezeTime != 0 {
-				parts[index].Manifest.HoldTime = freezeTime
+			if freezeTime := request.GetRestoreSnapshot().GetFreezeTime(); table.FreezesExpiry && freezeTime != 0 {
+				parts[index].Manifest.FreezeTime = freezeTime
 			}
 			if manifest := parts[index].Manifest; table.Schema.GetChangeRetention() == 0 {
 				manifest.ChangeLog, manifest.Schema.ChangeRetentionMicroseconds = nil, 0

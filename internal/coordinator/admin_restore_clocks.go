@@ -45,9 +45,9 @@ func (a *admin) advanceClocks(ctx context.Context, table *pb.Table, advance *pb.
 // that began at freezeTime, and the base precedes that, the first snapshot of the freeze has the TTL clocks.
 // The snapshot of an imported backup is temporary, and does not identify its table.
 func (c clusterView) describeClone(baseID uint64, freezeTime int64) *pb.RestoreResult {
-	result, base := &pb.RestoreResult{HoldsExpiry: true}, c.Snapshots[baseID]
+	result, base := &pb.RestoreResult{FreezesExpiry: true}, c.Snapshots[baseID]
 	for _, part := range c.listParts(baseID) {
-		result.SnapshotFreezeTime = max(result.SnapshotFreezeTime, part.Manifest.HoldTime)
+		result.SnapshotFreezeTime = max(result.SnapshotFreezeTime, part.Manifest.FreezeTime)
 	}
 	if freezeTime == 0 || base.GetIsTemporary() || result.SnapshotFreezeTime == freezeTime {
 		return result

@@ -98,7 +98,7 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
 				refusesMerge := mayRefuseMerge(region.Manifest, now)
 				// A merge takes the later TTL clock, and a replay sets one for each region.
-				canMerge := !refusesMerge && isEmptied(region.Manifest, open.RegionReport) && !snapshot.GetTable(route.TableId).GetHoldsExpiry()
+				canMerge := !refusesMerge && isEmptied(region.Manifest, open.RegionReport) && !snapshot.GetTable(route.TableId).GetFreezesExpiry()
 				regions = append(regions, &planning.MovableRegion{
 					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: !b.lacksSplitKey.Get(route.RegionId),
 					IsEmptied: canMerge, IsUnderReplicated: open.UnderReplicatedFileCount > 0,

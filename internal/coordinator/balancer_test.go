@@ -113,7 +113,7 @@ func TestBalancerMergesEmptiedRegionsWhileExpiryIsFrozen(t *testing.T) {
 			f.StartCoordinator(name)
 		}
 		time.Sleep(time.Minute)
-		require.True(t, f.getStatus().IsExpiryHeld)
+		require.True(t, f.getStatus().IsExpiryFrozen)
 		require.NoError(t, f.table.DeleteRange(t.Context(), client.Range{}))
 		time.Sleep(3 * time.Minute)
 		require.Len(t, f.requireAllOpen(), 1)

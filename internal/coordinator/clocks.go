@@ -59,14 +59,14 @@ func (a *admin) getClusterTime(ctx context.Context, tableName string) (*pb.Clust
 	if err != nil {
 		return nil, err
 	}
-	holds, err := a.timeKeeper.ListExpiryHolds(ctx)
-	return &pb.ClusterTime{UnixMicroseconds: now.ClusterMicroseconds, Steps: steps, ExpiryHolds: holds}, err
+	freezes, err := a.timeKeeper.ListExpiryFreezes(ctx)
+	return &pb.ClusterTime{UnixMicroseconds: now.ClusterMicroseconds, Steps: steps, ExpiryFreezes: freezes}, err
 }
 
 // addClockStatus fills in cluster time and the clock warnings.
 func (r *statusReporter) addClockStatus(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
 	reading := r.timeKeeper.ReadClock()
-	status.ClusterMicroseconds, status.IsExpiryHeld = reading.ClusterMicroseconds, reading.IsExpiryHeld
+	status.ClusterMicroseconds, status.IsExpiryFrozen = reading.ClusterMicroseconds, reading.IsExpiryFrozen
 	addWarning := func(format string, arguments ...any) {
 		status.ClockWarnings = append(status.ClockWarnings, fmt.Sprintf(format, arguments...))
 	}
@@ -104,7 +104,7 @@ func (r *statusReporter) addClockStatus(status *pb.ClusterStatus, samples map[ui
 	}
 	if steppedCount > len(r.config.Coordinators)/2 {
 		addWarning("cluster time does not follow a step of the coordinators' clocks; %s", advice)
-	} else if reading.IsExpiryHeld {
+	} else if reading.IsExpiryFrozen {
 		addWarning("expiry is frozen, because the clocks advanced by over %v while the cluster was stopped; %s", clustertime.MaxStep, advice)
 	}
 	if r.timeKeeper.HasTiedClocks() {

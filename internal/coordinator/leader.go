@@ -86,7 +86,7 @@ func (l *leader) runTerm() {
 		l.tracker.viewCluster(func(c clusterView) {
 			l.startDueTasks(c)
 			l.startRestoreBaseTasks(c, now)
-			l.startSnapshotTasks(c, now.ClusterMicroseconds, now.IsExpiryHeld)
+			l.startSnapshotTasks(c, now.ClusterMicroseconds, now.IsExpiryFrozen)
 		})
 		clock.WaitForSignal(l.tasks.ctx, membershipChanged, reconcileInterval)
 	}
@@ -141,14 +141,14 @@ func (l *leader) startDueTasks(c clusterView) {
 	}
 }
 
-func (l *leader) startSnapshotTasks(c clusterView, clusterTime int64, isExpiryHeld bool) {
+func (l *leader) startSnapshotTasks(c clusterView, clusterTime int64, isExpiryFrozen bool) {
 	for id, snapshot := range c.Snapshots {
 		switch expiryTime := getExpiryTime(snapshot, clusterTime); {
 		case snapshot.State == pb.Snapshot_STATE_CREATING:
 			l.tasks.startTask("complete snapshots", snapshot.Table.Id, l.admin.completeSnapshots)
 		case snapshot.State == pb.Snapshot_STATE_DELETING:
 			l.tasks.startTask("delete snapshot", id, l.admin.deleteSnapshot)
-		case expiryTime != 0 && expiryTime < clusterTime && !isExpiryHeld && c.Tables[id].Table == nil:
+		case expiryTime != 0 && expiryTime < clusterTime && !isExpiryFrozen && c.Tables[id].Table == nil:
 			l.tasks.startTask("delete snapshot", id, func(ctx context.Context, id uint64) error { return l.admin.expireSnapshot(ctx, id, expiryTime) })
 		case snapshot.IsTemporary:
 			l.tasks.startTask("expire temporary snapshot", id, l.admin.expireTemporarySnapshot)

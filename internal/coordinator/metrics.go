@@ -76,7 +76,7 @@ func (c *Coordinator) SampleMetrics(emit metrics.Emit) {
 	emit("cluster_regions", status.RegionCount, "Regions of all tables.")
 	emit("cluster_unavailable_regions", status.UnavailableRegionCount, "Regions that cannot be read or cannot be written.")
 	emit("cluster_cuts", uint64(len(status.Cuts)), "Groups of failed links that the status names.")
-	emit("cluster_clock_warnings", uint64(len(status.ClockWarnings)), "Clock warnings of the status, a hold of expiry included.")
+	emit("cluster_clock_warnings", uint64(len(status.ClockWarnings)), "Clock warnings of the status, a freeze of expiry included.")
 	emit("cluster_under_replicated", status.UnderReplicatedCount, "Files and log segments with under three copies.")
 	emit("cluster_under_replicated_bytes", status.Repair.GetRemainingBytes(), "Size of the files with under three copies.")
 	for _, consumer := range status.Consumers {

@@ -15,7 +15,7 @@ import (
 )
 
 // A restore to an instant is a snapshot plus the changes since. So the leader snapshots each
-// table with a change retention at intervals, after each schema change, when expiry becomes held,
+// table with a change retention at intervals, after each schema change, when expiry becomes frozen,
 // and when its newest base precedes cluster version 3.
 
 const minChangeRetention, maxChangeRetention = time.Second, 10 * 366 * 24 * time.Hour
@@ -35,7 +35,7 @@ func keepsChanges(table *pb.Table) bool {
 }
 
 func (l *leader) startRestoreBaseTasks(c clusterView, now *pb.ClockReading) {
-	clusterTime, isExpiryHeld, v3Revision := now.ClusterMicroseconds, now.IsExpiryHeld, l.admin.v3Revision.Load()
+	clusterTime, isExpiryFrozen, v3Revision := now.ClusterMicroseconds, now.IsExpiryFrozen, l.admin.v3Revision.Load()
 	if v3Revision == 0 {
 		l.tasks.startTask("load the revision of version 3", 0, func(ctx context.Context, _ uint64) error {
 			revision, err := l.admin.store.LoadV3Revision(ctx)
@@ -64,10 +64,10 @@ func (l *leader) startRestoreBaseTasks(c clusterView, now *pb.ClockReading) {
 		table, newest := c.Tables[tableID].Table, slices.MaxFunc(bases, compareSnapshotIDs)
 		age := time.Duration(clusterTime-newest.UnixMicroseconds) * time.Microsecond
 		if newest.Id > v3Revision && hasDefinition(newest, table) && age.Abs() < table.Schema.GetRestoreBaseInterval() {
-			// Only a base that was cut during a hold has the times at which the TTL clocks stopped.
-			hasRecentBase[tableID] = hasRecentBase[tableID] || !table.Schema.HasTTL() || newest.HoldTime == now.GetHoldTime() || now.GetHoldTime() == 0 || now.GetHoldTime() == clusterTime
+			// Only a base that was cut during a freeze has the times at which the TTL clocks stopped.
+			hasRecentBase[tableID] = hasRecentBase[tableID] || !table.Schema.HasTTL() || newest.FreezeTime == now.GetFreezeTime() || now.GetFreezeTime() == 0 || now.GetFreezeTime() == clusterTime
 		}
-		for _, base := range selectUnneededBases(bases, c.Tables[tableID].Schema, clusterTime, isExpiryHeld, v3Revision) {
+		for _, base := range selectUnneededBases(bases, c.Tables[tableID].Schema, clusterTime, isExpiryFrozen, v3Revision) {
 			l.tasks.startTask("delete snapshot", base.Id, l.admin.deleteSnapshot)
 		}
 	}
@@ -88,13 +88,13 @@ func hasDefinition(base *pb.Snapshot, table *pb.Table) bool {
 // selectUnneededBases returns those of a table's bases that precede no instant that lacks a later
 // base, and are beyond the lifetime of its changes or maxBaseCount. If there are none, but over
 // maxBaseCount bases, it returns the one whose neighbors are closest to each other. It prefers
-// one with its predecessor's hold of expiry, and then attributes, because no change records those, unless
+// one with its predecessor's freeze of expiry, and then attributes, because no change records those, unless
 // the changes since that predecessor would be discarded before the successor covers the retention.
-// The first base after v3Revision counts like the first of a hold.
-func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryHeld bool, v3Revision uint64) []*pb.Snapshot {
+// The first base after v3Revision counts like the first of a freeze.
+func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryFrozen bool, v3Revision uint64) []*pb.Snapshot {
 	slices.SortFunc(bases, compareSnapshotIDs)
 	isOlder := func(base *pb.Snapshot, age time.Duration) bool {
-		return !isExpiryHeld && clusterTime-base.UnixMicroseconds > age.Microseconds()
+		return !isExpiryFrozen && clusterTime-base.UnixMicroseconds > age.Microseconds()
 	}
 	var unneeded []*pb.Snapshot
 	for index, base := range bases {
@@ -113,7 +113,7 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 		switch base, previous := bases[index], bases[index-1]; {
 		case getGap(index) > maxGap:
 			return 3
-		case base.HoldTime != 0 && base.HoldTime != previous.HoldTime, previous.Id <= v3Revision && base.Id > v3Revision:
+		case base.FreezeTime != 0 && base.FreezeTime != previous.FreezeTime, previous.Id <= v3Revision && base.Id > v3Revision:
 			return 2
 		case !hasDefinition(base, previous.Table):
 			return 1

@@ -65,7 +65,7 @@ func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot
 	if err != nil {
 		return err
 	}
-	snapshot.UnixMicroseconds, snapshot.HoldTime = now.ClusterMicroseconds, now.GetHoldTime()
+	snapshot.UnixMicroseconds, snapshot.FreezeTime = now.ClusterMicroseconds, now.GetFreezeTime()
 	if latestTime := a.timeKeeper.GetLatestMedianTime(); snapshot.IsDroppedTable() && latestTime-now.ClusterMicroseconds > pb.TimeStepTolerance.Microseconds() {
 		snapshot.ExpiryMicroseconds = latestTime + droppedTableRetention.Microseconds()
 	}

@@ -206,8 +206,8 @@ func (c *tableCut) storeParts(ctx context.Context, targets []*pb.RegionTarget, f
 		}
 		table := c.owner.server.GetCatalog().GetTable(stored[index].Route.TableId)
 		stored[index].Manifest.RaiseTimestampMark(table.GetFollower().GetSourceClock())
-		if !table.GetHoldsExpiry() {
-			stored[index].Manifest.HoldTime = c.owner.server.engine.GetHoldTime()
+		if !table.GetFreezesExpiry() {
+			stored[index].Manifest.FreezeTime = c.owner.server.engine.GetFreezeTime()
 		}
 	}
 	snapshot := metastore.Snapshot{Snapshot: &pb.Snapshot{Id: c.request.SnapshotId}, Revision: c.request.SnapshotRevision}

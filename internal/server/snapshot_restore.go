@@ -73,8 +73,8 @@ func (s *Server) loadPart(ctx context.Context, partID uint64) (metastore.Snapsho
 	if len(parts) == 0 {
 		return metastore.SnapshotPart{}, rpc.Errorf(rpc.CodeInvalid, "the snapshot with part %d was dropped", partID)
 	}
-	holdTime := s.engine.GetHoldTime()
-	if holdTime == 0 {
+	freezeTime := s.engine.GetFreezeTime()
+	if freezeTime == 0 {
 		return parts[0], nil
 	}
 	snapshot, err := s.metastore.GetSnapshot(ctx, parts[0].SnapshotId)
@@ -85,5 +85,5 @@ func (s *Server) loadPart(ctx context.Context, partID uint64) (metastore.Snapsho
 	if err != nil {
 		return metastore.SnapshotPart{}, translateError(err)
 	}
-	return parts[0].InferHoldTime(snapshot, holdTime, checkpointRevision), nil
+	return parts[0].InferFreezeTime(snapshot, freezeTime, checkpointRevision), nil
 }

@@ -33,9 +33,9 @@ type Clock struct {
 
 // estimate is cluster time as an offset from the local uptime, in microseconds.
 type estimate struct {
-	offset       int64
-	isExpiryHeld bool
-	// checkpointTime is that of the last checkpoint while expiry is held, and else zero.
+	offset         int64
+	isExpiryFrozen bool
+	// checkpointTime is that of the last checkpoint while expiry is frozen, and else zero.
 	checkpointTime int64
 }
 
@@ -47,13 +47,13 @@ type boundedEstimate struct {
 	uptime time.Duration
 }
 
-// addHold holds expiry if reading does.
-func (e *estimate) addHold(reading *pb.ClockReading) {
-	e.isExpiryHeld, e.checkpointTime = e.isExpiryHeld || reading.IsExpiryHeld, max(e.checkpointTime, reading.CheckpointMicroseconds)
+// addFreeze freezes expiry if reading does.
+func (e *estimate) addFreeze(reading *pb.ClockReading) {
+	e.isExpiryFrozen, e.checkpointTime = e.isExpiryFrozen || reading.IsExpiryFrozen, max(e.checkpointTime, reading.CheckpointMicroseconds)
 }
 
 func (e *estimate) getReading() *pb.ClockReading {
-	return &pb.ClockReading{ClusterMicroseconds: addUptime(e.offset), IsExpiryHeld: e.isExpiryHeld, CheckpointMicroseconds: e.checkpointTime}
+	return &pb.ClockReading{ClusterMicroseconds: addUptime(e.offset), IsExpiryFrozen: e.isExpiryFrozen, CheckpointMicroseconds: e.checkpointTime}
 }
 
 type slotReading struct {
@@ -87,7 +87,7 @@ func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime 
 		if sendUptime-recorded.sendUptime < readingLifetime {
 			measurements = append(measurements, recorded.bounds)
 			maxRoundTrip = max(maxRoundTrip, recorded.bounds.upper-recorded.bounds.lower)
-			next.addHold(recorded.reading)
+			next.addFreeze(recorded.reading)
 		}
 	}
 	next.bounds = combineBounds(measurements, getMajority(len(measurements)))
@@ -122,17 +122,17 @@ func (c *Clock) GetErrorBounds() (maxLag, maxLead time.Duration) {
 }
 
 // ReadTime returns cluster time in Unix microseconds, and whether cells must not
-// expire by it. Before the first reading, the time is zero and expiry is held.
-func (c *Clock) ReadTime() (microseconds int64, isExpiryHeld bool) {
+// expire by it. Before the first reading, the time is zero and expiry is frozen.
+func (c *Clock) ReadTime() (microseconds int64, isExpiryFrozen bool) {
 	current := c.current.Load()
 	if current == nil {
 		return 0, true
 	}
 	wallTime, clusterTime := c.wall.GetMicroseconds(), addUptime(current.offset)
 	if isWithin(wallTime, clusterTime, wallTolerance) {
-		return wallTime, current.isExpiryHeld
+		return wallTime, current.isExpiryFrozen
 	}
-	return clusterTime, current.isExpiryHeld
+	return clusterTime, current.isExpiryFrozen
 }
 
 // GetCheckpointTime returns pb.ClockReading.CheckpointMicroseconds.

@@ -125,11 +125,11 @@ func (k *Keeper) ConfirmTime(ctx context.Context, markedStore *metastore.Store) 
 		return rpc.Errorf(rpc.CodeInvalid, "no majority of the coordinators' clocks agrees within %v; correct them first", agreementTolerance)
 	}
 	checkpoint := &pb.TimeCheckpoint{UnixMicroseconds: addUptime(agreedOffset)}
-	holdLog, err := k.readHoldLog(ctx, checkpoint.UnixMicroseconds)
+	freezeLog, err := k.readFreezeLog(ctx, checkpoint.UnixMicroseconds)
 	if err != nil {
 		return err
 	}
-	puts := []*metastore.Entry{metastore.NewPut(checkpointKey, checkpoint), metastore.NewPut(holdLogKey, holdLog)}
+	puts := []*metastore.Entry{metastore.NewPut(checkpointKey, checkpoint), metastore.NewPut(freezeLogKey, freezeLog)}
 	result, err := markedStore.CommitMarked(ctx, &metastore.Txn{Puts: puts, Reads: []string{checkpointKey}})
 	if err != nil {
 		return err
@@ -139,7 +139,7 @@ func (k *Keeper) ConfirmTime(ctx context.Context, markedStore *metastore.Store) 
 	}
 	confirmedOffset := checkpoint.UnixMicroseconds - addUptime(0)
 	isUnconfirmed := func(reply pollReply) bool {
-		return reply.reading.IsExpiryHeld || !isWithin(reply.cluster.lower, confirmedOffset, MaxStep)
+		return reply.reading.IsExpiryFrozen || !isWithin(reply.cluster.lower, confirmedOffset, MaxStep)
 	}
 	for ctx.Err() == nil && slices.ContainsFunc(k.pollClocks(ctx), isUnconfirmed) {
 		clock.Sleep(ctx, pollInterval)
@@ -222,9 +222,9 @@ func (k *Keeper) followWallClocks(ctx context.Context, walls offsetBounds) error
 	current := k.current.Load()
 	target := walls.clampOffset(current.offset)
 	if isWithin(target, current.offset, MaxStep) {
-		current = &estimate{target, current.isExpiryHeld, current.checkpointTime}
+		current = &estimate{target, current.isExpiryFrozen, current.checkpointTime}
 		k.setEstimate(current)
-		if !current.isExpiryHeld && isWithin(addUptime(target), k.checkpointTime, checkpointInterval) {
+		if !current.isExpiryFrozen && isWithin(addUptime(target), k.checkpointTime, checkpointInterval) {
 			return nil
 		}
 	}
@@ -236,29 +236,29 @@ func (k *Keeper) followWallClocks(ctx context.Context, walls offsetBounds) error
 	}
 	if k.isConfirmed(target, current) {
 		// The checkpoint identifies a freeze, so the next one needs another. The next poll ends this one.
-		if current.isExpiryHeld && k.checkpointTime == current.checkpointTime {
+		if current.isExpiryFrozen && k.checkpointTime == current.checkpointTime {
 			return k.writeCheckpoint(ctx, addUptime(target), metastore.RequireRevision(checkpointKey, revision))
 		}
 		current = &estimate{offset: target}
 		k.setEstimate(current)
-	} else if current.isExpiryHeld {
+	} else if current.isExpiryFrozen {
 		k.setEstimate(&estimate{current.offset, true, k.checkpointTime})
 	}
-	if now := addUptime(current.offset); !current.isExpiryHeld && !isWithin(now, k.checkpointTime, checkpointInterval) {
+	if now := addUptime(current.offset); !current.isExpiryFrozen && !isWithin(now, k.checkpointTime, checkpointInterval) {
 		return k.writeCheckpoint(ctx, now, metastore.RequireRevision(checkpointKey, revision))
 	}
-	if !current.isExpiryHeld {
+	if !current.isExpiryFrozen {
 		k.ownCheckpointTime = k.checkpointTime
 	}
 	return nil
 }
 
 // isConfirmed reports whether the checkpoint lets the estimate move from current to target. One that
-// was written by the time of current confirms nothing, however old it is. During a hold none is written.
+// was written by the time of current confirms nothing, however old it is. During a freeze none is written.
 func (k *Keeper) isConfirmed(target int64, current *estimate) bool {
 	checkpointOffset := k.checkpointTime - addUptime(0)
 	distance := time.Duration(max(target-checkpointOffset, checkpointOffset-target)) * time.Microsecond
-	return isWithin(target, checkpointOffset, MaxStep) && (current.isExpiryHeld || target == current.offset ||
+	return isWithin(target, checkpointOffset, MaxStep) && (current.isExpiryFrozen || target == current.offset ||
 		k.checkpointTime != k.ownCheckpointTime && !isWithin(current.offset, checkpointOffset, distance))
 }
 

@@ -34,7 +34,7 @@ func (k *Keeper) learnTime(ctx context.Context) {
 				k.steps.addStep(newStep(&estimate{offset: lastOffset}, learned.offset), addUptime(lastOffset))
 			}
 		}
-		if learned.isExpiryHeld {
+		if learned.isExpiryFrozen {
 			k.config.Logger.Warn("expiry is frozen until `regiondb clock confirm`: the clocks are far past the last checkpoint of cluster time")
 		}
 		k.current.Store(learned)
@@ -80,7 +80,7 @@ func adoptRunningTime(replies pollResult, walls offsetBounds, hasMajority bool) 
 	for _, reply := range replies {
 		if reply.reading.ClusterMicroseconds != 0 {
 			measurements = append(measurements, reply.cluster)
-			adopted.addHold(reply.reading)
+			adopted.addFreeze(reply.reading)
 		}
 	}
 	if len(measurements) == 0 {

@@ -43,7 +43,7 @@ func newStep(from *estimate, toOffset int64) *pb.TimeStep {
 	if size := toOffset - from.offset; size >= -minBackwardStep.Microseconds() && size <= minForwardStep.Microseconds() {
 		return nil
 	}
-	return &pb.TimeStep{FromMicroseconds: addUptime(from.offset), ToMicroseconds: addUptime(toOffset), FreezeTime: from.getReading().GetHoldTime()}
+	return &pb.TimeStep{FromMicroseconds: addUptime(from.offset), ToMicroseconds: addUptime(toOffset), FreezeTime: from.getReading().GetFreezeTime()}
 }
 
 // addStep ignores nil.

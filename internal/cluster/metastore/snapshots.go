@@ -40,7 +40,7 @@ func (p SnapshotPart) GetID() uint64 { return p.Manifest.RegionId }
 // GetKeys returns the part's key range.
 func (p SnapshotPart) GetKeys() row.Range { return row.Range{Start: p.StartKey, End: p.EndKey} }
 
-// TimeCheckpointKey has a pb.TimeCheckpoint. No release writes it during a hold of expiry.
+// TimeCheckpointKey has a pb.TimeCheckpoint. No release writes it during a freeze of expiry.
 const TimeCheckpointKey = "cluster/time"
 
 // GetTimeCheckpointRevision returns the revision of the last write of TimeCheckpointKey, or zero.
@@ -48,17 +48,17 @@ func (s *Store) GetTimeCheckpointRevision(ctx context.Context) (int64, error) {
 	return ReadRecord(ctx, s.kv, TimeCheckpointKey, &pb.TimeCheckpoint{})
 }
 
-// InferHoldTime returns a copy of the part with holdTime, the start of the current hold of expiry or zero, if
-// snapshot was cut during that hold without recording it. Release 0.4.0 does so. Otherwise it returns the part.
+// InferFreezeTime returns a copy of the part with freezeTime, the start of the current freeze of expiry or zero, if
+// snapshot was cut during that freeze without recording it. Release 0.4.0 does so. Otherwise it returns the part.
 // checkpointRevision is the result of GetTimeCheckpointRevision.
-func (p SnapshotPart) InferHoldTime(snapshot Snapshot, holdTime, checkpointRevision int64) SnapshotPart {
-	if min(p.Revision, snapshot.Revision) < checkpointRevision { // It precedes the hold, even if its time was ahead.
+func (p SnapshotPart) InferFreezeTime(snapshot Snapshot, freezeTime, checkpointRevision int64) SnapshotPart {
+	if min(p.Revision, snapshot.Revision) < checkpointRevision { // It precedes the freeze, even if its time was ahead.
 		return p
 	}
 	// The TTL clocks of an import, which is temporary, and of a replay are not those of their snapshot's time.
-	if holdTime != 0 && p.Manifest.HoldTime == 0 && snapshot.UnixMicroseconds > holdTime && !snapshot.IsTemporary && !snapshot.Table.HoldsExpiry {
+	if freezeTime != 0 && p.Manifest.FreezeTime == 0 && snapshot.UnixMicroseconds > freezeTime && !snapshot.IsTemporary && !snapshot.Table.FreezesExpiry {
 		p.SnapshotPart = proto.CloneOf(p.SnapshotPart)
-		p.Manifest.HoldTime = holdTime
+		p.Manifest.FreezeTime = freezeTime
 	}
 	return p
 }

@@ -172,8 +172,8 @@ func TestRestoresUnderHeldExpiryShowNoCellThatExpiredBeforeTheHold(t *testing.T)
 	})
 }
 
-// holdExpiry restarts the coordinator with its clock at offset.
-func (f fixture) holdExpiry(offset time.Duration) {
+// freezeExpiry restarts the coordinator with its clock at offset.
+func (f fixture) freezeExpiry(offset time.Duration) {
 	f.cluster.KillCoordinator("coordinator-1")
 	f.cluster.GetClock("coordinator-1").SetOffset(offset)
 	f.cluster.StartCoordinator("coordinator-1")
@@ -187,7 +187,7 @@ func TestReplayInAnotherClusterThatHoldsExpiryRevivesNoCell(t *testing.T) {
 	runWithRetention(t, time.Hour, func(f fixture) {
 		standby := startCluster(f.T, f.store)
 		time.Sleep(5 * time.Second) // The leader stores a checkpoint of cluster time.
-		standby.holdExpiry(time.Hour)
+		standby.freezeExpiry(time.Hour)
 		f.setFamily(client.Family{Name: "short", TTL: 2 * time.Minute})
 		f.putCell(f.table, 1, "short", "expires after the start of the other cluster's hold")
 		f.coverPastInstants()
@@ -208,13 +208,13 @@ func TestReplayKeepsTheCellsOfALocalHoldThatItsSegmentsLack(t *testing.T) {
 	runWithRetention(t, 24*time.Hour, func(f fixture) {
 		f.setSourceTTL(10 * time.Minute)
 		f.coverPastInstants()
-		f.holdExpiry(time.Hour)
+		f.freezeExpiry(time.Hour)
 		stopFollower := f.startFollower(f.store, 24*time.Hour)
 		state := f.recordState()
 		require.Len(f, state.rows, rowCount)
 		time.Sleep(coverageDelay)
 		require.ErrorIs(f, stopFollower(), context.Canceled)
-		f.rewriteSegmentHeaders(func(header *segmentHeader) { header.ExpiryHolds = nil })
+		f.rewriteSegmentHeaders(func(header *segmentHeader) { header.ExpiryFreezes = nil })
 		require.Equal(f, state.rows, f.restoreAndPurge(RestoreOptions{}))
 	})
 }

@@ -62,7 +62,7 @@ type follower struct {
 
 // Follow stores the changes of tableName that follow its newest backup in store, until ctx ends
 // or no retry can help. It takes a backup if there is none, at intervals, after a change of families,
-// and when expiry becomes held.
+// and when expiry becomes frozen.
 func Follow(ctx context.Context, cluster *client.Client, tableName string, store objectstore.Store, options FollowOptions) error {
 	store = objectstore.RequireMounts(store)
 	// A wrong address fails here, where a later outage is waited for.
@@ -301,7 +301,7 @@ func (f *follower) writeSegment(ctx context.Context) error {
 	if now := f.clusterTime.Load(); now != nil {
 		f.header.ClockSteps = consumer.UniteTimeRanges(append(f.header.ClockSteps, now.ClockSteps...))
 		f.header.SkippedTimes = consumer.UniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))
-		f.header.ExpiryHolds = now.ExpiryHolds
+		f.header.ExpiryFreezes = now.ExpiryFreezes
 	}
 	content, err := encodeSegment(f.header, f.entries)
 	if err != nil {

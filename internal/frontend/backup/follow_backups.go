@@ -33,7 +33,7 @@ func (f *follower) repeatBackups(ctx context.Context, newest *pb.BackupManifest,
 		// Change time includes the time before this process, but stands still during a clock step.
 		cursor, _ := getCursor(newest)
 		age := max(time.Since(lastTime), time.UnixMicro(f.Monitor.GetWatermark()).Sub(time.UnixMicro(cursor.GetLastTime())))
-		isDue := isDamaged || age >= f.BackupInterval || f.schemaVersion.Load() > newest.Table.Schema.Version || f.precedesExpiryHold(newest)
+		isDue := isDamaged || age >= f.BackupInterval || f.schemaVersion.Load() > newest.Table.Schema.Version || f.precedesExpiryFreeze(newest)
 		if !isDue && time.Since(checkTime) >= presenceCheckInterval {
 			isDue, checkTime = f.isBackupMissing(ctx, newest), time.Now()
 		}
@@ -83,15 +83,15 @@ func (f *follower) measureGapAge(ctx context.Context, tableID uint64) time.Durat
 	return time.Duration(writtenTime-coveredTime) * time.Microsecond
 }
 
-// precedesExpiryHold reports whether newest lacks the times at which the current hold has stopped the TTL clocks.
-func (f *follower) precedesExpiryHold(newest *pb.BackupManifest) bool {
+// precedesExpiryFreeze reports whether newest lacks the times at which the current freeze has stopped the TTL clocks.
+func (f *follower) precedesExpiryFreeze(newest *pb.BackupManifest) bool {
 	now := f.clusterTime.Load()
 	if now == nil || !newest.Table.Schema.HasTTL() {
 		return false
 	}
-	hold, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
-	// A leader's hold starts at its current time until that has passed the checkpoint's interval.
-	return isHeld && newest.Parts[0].Manifest.HoldTime != hold.Start && hold.Start < now.UnixMicroseconds
+	freeze, isFrozen := consumer.FindExpiryFreeze(now.ExpiryFreezes, now.UnixMicroseconds)
+	// A leader's freeze starts at its current time until that has passed the checkpoint's interval.
+	return isFrozen && newest.Parts[0].Manifest.FreezeTime != freeze.Start && freeze.Start < now.UnixMicroseconds
 }
 
 // isBackupMissing reports whether the location has lost newest and has no later backup of its

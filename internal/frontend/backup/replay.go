@@ -26,8 +26,8 @@ type replay struct {
 	// The replayed changes follow after, the backup's cursor for the restored keys, and end covers them.
 	after, end client.ChangeCursor
 	instant    int64
-	// expiryHolds are those of the last segment.
-	expiryHolds []client.TimeRange
+	// expiryFreezes are those of the last segment.
+	expiryFreezes []client.TimeRange
 	// maxExpiryTime is that of the last segment in a restore of the latest state, and else zero.
 	maxExpiryTime int64
 	// requestedKeys are the restored keys if instant is a requested one, and else nil.
@@ -111,7 +111,7 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	if !requested.IsZero() {
 		r.instant, r.maxExpiryTime = requested.UnixMicro(), 0
 	}
-	r.expiryHolds = header.ExpiryHolds
+	r.expiryFreezes = header.ExpiryFreezes
 	stepErr := pointintime.CheckClockSteps(header.ClockSteps, r.instant)
 	if !requested.IsZero() {
 		stepErr = cmp.Or(stepErr, pointintime.CheckSkippedTimes(header.SkippedTimes, r.instant))

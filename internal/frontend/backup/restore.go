@@ -59,7 +59,7 @@ type Restored struct {
 	IsExpiredCountPartial      bool
 	// ChangeCount changes were applied to those rows, up to the Time of Info.
 	ChangeCount int
-	// MayHaveExpiredCells is set if the table may have cells that expired between the backup and a hold of expiry,
+	// MayHaveExpiredCells is set if the table may have cells that expired between the backup and a freeze of expiry,
 	// or by a time of the source that is ahead of cluster time.
 	MayHaveExpiredCells bool
 }
@@ -179,10 +179,10 @@ type restoreJob struct {
 	changeCount                int
 	isExpiredCountPartial      bool
 	mayHaveExpiredCells        bool
-	// mayLackHolds is that of pointintime.ReplayTimes.
-	mayLackHolds bool
-	// ambiguousHold, unless nil, is a hold of expiry that contains the backup's date, but may have begun after the backup.
-	ambiguousHold *client.TimeRange
+	// mayLackFreezes is that of pointintime.ReplayTimes.
+	mayLackFreezes bool
+	// ambiguousFreeze, unless nil, is a freeze of expiry that contains the backup's date, but may have begun after the backup.
+	ambiguousFreeze *client.TimeRange
 }
 
 // restoreTable imports the backup as a temporary snapshot, and restores that.
@@ -200,7 +200,7 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		return err
 	}
 	importedName := tableName
-	if definition.HoldsExpiry = j.replay != nil; definition.HoldsExpiry {
+	if definition.FreezesExpiry = j.replay != nil; definition.FreezesExpiry {
 		importedName = j.snapshotName // The changes apply under the backup's families, not the table's.
 	} else if options.ShouldRemoveTTL {
 		definition.Schema.RemoveTTLs()
@@ -218,7 +218,7 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		if j.restoredTime.UnixMicro() > snapshot.UnixMicroseconds || j.replay == nil && isDatedByCursor(j.manifest) {
 			j.restoredTime = time.Time{}
 		}
-		if err := j.inferExpiryHolds(ctx); err != nil {
+		if err := j.inferExpiryFreezes(ctx); err != nil {
 			return err
 		}
 		frozenClocks, err := j.findFrozenClocks(ctx)
@@ -239,8 +239,8 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 			})
 		}
 		times := pointintime.ReplayTimes{
-			BaseTime: j.getBaseTime(), Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds,
-			FrozenClocks: frozenClocks, MaxExpiryTime: j.replay.maxExpiryTime, MayLackHolds: j.mayLackHolds, IsLocal: j.manifest.ClusterId == j.clusterID,
+			BaseTime: j.getBaseTime(), Instant: j.replay.instant, ExpiryFreezes: j.replay.expiryFreezes,
+			FrozenClocks: frozenClocks, MaxExpiryTime: j.replay.maxExpiryTime, MayLackFreezes: j.mayLackFreezes, IsLocal: j.manifest.ClusterId == j.clusterID,
 		}
 		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && options.At.IsZero() { // No other restore has every stored write.
 			times.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }

@@ -15,15 +15,15 @@ type ClusterTime struct {
 	UnixMicroseconds int64
 	// ClockSteps are as in client.ChangeBatch. SkippedTimes were passed by forward steps.
 	ClockSteps, SkippedTimes []client.TimeRange
-	// ExpiryHolds are the intervals in which the TTL clocks did not advance. A current one ends at math.MaxInt64.
-	ExpiryHolds []client.TimeRange
+	// ExpiryFreezes are the intervals in which the TTL clocks did not advance. A current one ends at math.MaxInt64.
+	ExpiryFreezes []client.TimeRange
 	// MaxExpiryTime bounds the TTL clocks that cluster time has given the table's regions.
 	MaxExpiryTime int64
 	v3Revision    uint64
 }
 
 // FollowsV3 reports whether the cluster's snapshot with snapshotID is known to be from cluster version 3 or later.
-// The cluster has then recorded every hold of expiry since that snapshot.
+// The cluster has then recorded every freeze of expiry since that snapshot.
 func (t ClusterTime) FollowsV3(snapshotID uint64) bool {
 	return t.v3Revision != 0 && snapshotID > t.v3Revision
 }
@@ -42,17 +42,17 @@ func GetClusterTime(ctx context.Context, cluster *client.Client, tableName strin
 			result.SkippedTimes = append(result.SkippedTimes, client.TimeRange{Start: start, End: end})
 		}
 	}
-	for _, hold := range response.GetClusterTime().GetExpiryHolds() {
-		result.ExpiryHolds = append(result.ExpiryHolds, client.TimeRange{Start: hold.FromMicroseconds, End: hold.ToMicroseconds})
+	for _, freeze := range response.GetClusterTime().GetExpiryFreezes() {
+		result.ExpiryFreezes = append(result.ExpiryFreezes, client.TimeRange{Start: freeze.FromMicroseconds, End: freeze.ToMicroseconds})
 	}
 	return result, err
 }
 
-// FindExpiryHold returns the one of expiryHolds that contains instant.
-func FindExpiryHold(expiryHolds []client.TimeRange, instant int64) (_ client.TimeRange, isFound bool) {
-	for _, hold := range expiryHolds {
-		if hold.Contains(instant) {
-			return hold, true
+// FindExpiryFreeze returns the one of expiryFreezes that contains instant.
+func FindExpiryFreeze(expiryFreezes []client.TimeRange, instant int64) (_ client.TimeRange, isFound bool) {
+	for _, freeze := range expiryFreezes {
+		if freeze.Contains(instant) {
+			return freeze, true
 		}
 	}
 	return client.TimeRange{}, false

@@ -92,7 +92,7 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 			return nil, err
 		}
 		times := ReplayTimes{
-			BaseTime: base.UnixMicroseconds, Instant: instant, AttributeTime: attributeTime, ExpiryHolds: now.ExpiryHolds, MayLackHolds: !now.FollowsV3(base.Id), IsLocal: true,
+			BaseTime: base.UnixMicroseconds, Instant: instant, AttributeTime: attributeTime, ExpiryFreezes: now.ExpiryFreezes, MayLackFreezes: !now.FollowsV3(base.Id), IsLocal: true,
 		}
 		staging, err := Replay(ctx, cluster, base.Name, keys, times, readChanges(ctx, cluster, source, base.Name, keys, cursor, instant))
 		if !errors.Is(err, client.ErrNotFound) {

@@ -33,8 +33,8 @@ type fixture struct {
 	beforeClone atomic.Pointer[func()]
 	// rejectsNewBases fails each transaction that creates a restore base.
 	rejectsNewBases atomic.Bool
-	// omitsHoldTime stores each snapshot part without its HoldTime, as a server of release 0.4.0 does.
-	omitsHoldTime atomic.Bool
+	// omitsFreezeTime stores each snapshot part without its FreezeTime, as a server of release 0.4.0 does.
+	omitsFreezeTime atomic.Bool
 }
 
 func (f *fixture) interceptTxn(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
@@ -42,12 +42,12 @@ func (f *fixture) interceptTxn(_ context.Context, txn *metastore.Txn, next func(
 		if f.rejectsNewBases.Load() && bytes.Contains([]byte(put.Key), []byte("@base-")) {
 			return nil, metastore.ErrConflict
 		}
-		if f.omitsHoldTime.Load() && bytes.HasPrefix([]byte(put.Key), []byte("snapshot-part/")) {
+		if f.omitsFreezeTime.Load() && bytes.HasPrefix([]byte(put.Key), []byte("snapshot-part/")) {
 			part := &pb.SnapshotPart{}
 			if err := metastore.DecodeValue(&metastore.Entry{Key: put.Key, Value: put.Value, Revision: 1}, part); err != nil {
 				return nil, err
 			}
-			part.Manifest.HoldTime = 0
+			part.Manifest.FreezeTime = 0
 			put.Value = metastore.EncodeValue(part)
 		}
 	}

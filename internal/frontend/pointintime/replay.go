@@ -24,16 +24,16 @@ type ReplayTimes struct {
 	BaseTime, Instant int64
 	// AttributeTime is that of pb.RestoreSnapshot.
 	AttributeTime int64
-	// ExpiryHolds are those of consumer.ClusterTime.
-	ExpiryHolds []client.TimeRange
+	// ExpiryFreezes are those of consumer.ClusterTime.
+	ExpiryFreezes []client.TimeRange
 	// FrozenClocks are nil, or from another base that was cut during the freeze of expiry that contains Instant.
 	// The leader supplies those of its own snapshots.
 	FrozenClocks []*pb.FrozenClock
 	// MaxExpiryTime, unless zero, bounds the TTL clocks at Instant. It is earlier if Instant is a watermark that a step has left ahead.
 	MaxExpiryTime int64
-	// MayLackHolds is set unless the base and the changes are known to be from cluster version 3 or later.
-	// Release 0.4.0 recorded no hold, neither in ExpiryHolds nor in a base.
-	MayLackHolds bool
+	// MayLackFreezes is set unless the base and the changes are known to be from cluster version 3 or later.
+	// Release 0.4.0 recorded no freeze, neither in ExpiryFreezes nor in a base.
+	MayLackFreezes bool
 	// OnUnknownExpiry, if set, is called instead of the refusal of cells that may have expired before the instant.
 	OnUnknownExpiry func()
 	// IsLocal is set if the source is the restoring cluster.
@@ -55,9 +55,9 @@ func Replay(ctx context.Context, cluster *client.Client, baseName string, keys c
 }
 
 func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.Seq2[[]client.Change, error]) error {
-	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true, HoldsExpiry: true, AttributeTime: s.times.AttributeTime}
-	freeze, isFrozen := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
-	if s.times.IsLocal && !s.times.MayLackHolds {
+	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true, FreezesExpiry: true, AttributeTime: s.times.AttributeTime}
+	freeze, isFrozen := consumer.FindExpiryFreeze(s.times.ExpiryFreezes, s.times.Instant)
+	if s.times.IsLocal && !s.times.MayLackFreezes {
 		restore.FreezeTime = freeze.Start
 	}
 	response, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
@@ -80,7 +80,7 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 	if err != nil {
 		return err
 	}
-	reports := &reportReader{batches: batches, keys: s.Keys, unreported: consumer.FamilyReport{Time: s.times.Instant, ExpiryTime: expiryTime, HasExpiryTime: !s.times.MayLackHolds}}
+	reports := &reportReader{batches: batches, keys: s.Keys, unreported: consumer.FamilyReport{Time: s.times.Instant, ExpiryTime: expiryTime, HasExpiryTime: !s.times.MayLackFreezes}}
 	for changes, err := range batches {
 		if err != nil {
 			return err
@@ -104,8 +104,8 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 			return err
 		}
 	}
-	if s.times.MayLackHolds {
-		expiryTime = 0 // The instant may be in a hold, so checkUnknownExpiry needs the cells that were due.
+	if s.times.MayLackFreezes {
+		expiryTime = 0 // The instant may be in a freeze, so checkUnknownExpiry needs the cells that were due.
 	}
 	if err := consumer.AdvanceClocks(ctx, s.cluster, s.Name, &pb.ClockAdvance{MinTimestamp: s.TimestampMark, MinExpiryTime: expiryTime}); err != nil {
 		return err

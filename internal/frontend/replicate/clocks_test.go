@@ -62,7 +62,7 @@ func (f *fixture) setTTL(ttl time.Duration) {
 
 func TestRaisedTTLRevivesNoCellInACopyWithAnEarlierTTLClock(t *testing.T) {
 	for name, delayExpiry := range map[string]func(site){
-		"held expiry": func(destination site) {
+		"frozen expiry": func(destination site) {
 			destination.KillCoordinator("coordinator-1")
 			destination.GetClock("coordinator-1").SetOffset(time.Hour)
 			destination.StartCoordinator("coordinator-1")

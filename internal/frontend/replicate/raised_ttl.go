@@ -74,7 +74,7 @@ func (w *copyWriter) findLastExpiryTime(ctx context.Context, changes []client.Ch
 }
 
 // expireCells expires the cells of the copy that had expired in the source at raiseTime. The
-// copy's cluster may hold expiry or be behind, and the raised TTL would keep them.
+// copy's cluster may freeze expiry or be behind, and the raised TTL would keep them.
 func (w *copyWriter) expireCells(ctx context.Context, raiseTime int64) error {
 	sourceNow, err := consumer.GetClusterTime(ctx, w.sourceCluster, "")
 	if err != nil {

@@ -22,7 +22,7 @@ func TestRaisedTTLWhoseReportsSpanRoundsRevivesNoCell(t *testing.T) {
 		require.NoError(f, err)
 		require.NoError(f, f.runOnce())
 		f.destination.KillCoordinator("coordinator-1")
-		f.destination.GetClock("coordinator-1").SetOffset(time.Hour) // The destination holds expiry.
+		f.destination.GetClock("coordinator-1").SetOffset(time.Hour) // The destination freezes expiry.
 		f.destination.StartCoordinator("coordinator-1")
 
 		// Some cells expire after the first region has raised the TTL, and before their own does.

@@ -916,8 +916,8 @@ type ClusterTime struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	UnixMicroseconds int64                  `protobuf:"varint,1,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	Steps            []*TimeStep            `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	// The intervals in which expiry was held, without ids. A current hold ends at the maximum int64.
-	ExpiryHolds []*TimeStep `protobuf:"bytes,3,rep,name=expiry_holds,json=expiryHolds,proto3" json:"expiry_holds,omitempty"`
+	// The intervals in which expiry was frozen, without ids. A current freeze ends at the maximum int64.
+	ExpiryFreezes []*TimeStep `protobuf:"bytes,3,rep,name=expiry_freezes,json=expiryFreezes,proto3" json:"expiry_freezes,omitempty"`
 	// A snapshot with a higher id was cut at cluster version 3 or later. Zero if unknown, as from a leader of release 0.5.0.
 	V3Revision    uint64 `protobuf:"varint,4,opt,name=v3_revision,json=v3Revision,proto3" json:"v3_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -968,9 +968,9 @@ func (x *ClusterTime) GetSteps() []*TimeStep {
 	return nil
 }
 
-func (x *ClusterTime) GetExpiryHolds() []*TimeStep {
+func (x *ClusterTime) GetExpiryFreezes() []*TimeStep {
 	if x != nil {
-		return x.ExpiryHolds
+		return x.ExpiryFreezes
 	}
 	return nil
 }
@@ -2307,7 +2307,7 @@ type ClusterStatus struct {
 	MetastoreBytes uint64    `protobuf:"varint,10,opt,name=metastore_bytes,json=metastoreBytes,proto3" json:"metastore_bytes,omitempty"`
 	// Zero until the leader has learned cluster time.
 	ClusterMicroseconds int64 `protobuf:"varint,11,opt,name=cluster_microseconds,json=clusterMicroseconds,proto3" json:"cluster_microseconds,omitempty"`
-	IsExpiryHeld        bool  `protobuf:"varint,12,opt,name=is_expiry_held,json=isExpiryHeld,proto3" json:"is_expiry_held,omitempty"`
+	IsExpiryFrozen      bool  `protobuf:"varint,12,opt,name=is_expiry_frozen,json=isExpiryFrozen,proto3" json:"is_expiry_frozen,omitempty"`
 	// Names each node and table whose clock is off.
 	ClockWarnings []string             `protobuf:"bytes,13,rep,name=clock_warnings,json=clockWarnings,proto3" json:"clock_warnings,omitempty"`
 	Proposal      *DeclarationProposal `protobuf:"bytes,14,opt,name=proposal,proto3" json:"proposal,omitempty"`
@@ -2442,9 +2442,9 @@ func (x *ClusterStatus) GetClusterMicroseconds() int64 {
 	return 0
 }
 
-func (x *ClusterStatus) GetIsExpiryHeld() bool {
+func (x *ClusterStatus) GetIsExpiryFrozen() bool {
 	if x != nil {
-		return x.IsExpiryHeld
+		return x.IsExpiryFrozen
 	}
 	return false
 }
@@ -3118,11 +3118,11 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0fsnapshot_cursor\x18\x1e \x01(\v2\x1b.regiondb.v1.SnapshotCursorR\x0esnapshotCursor\x12%\n" +
 	"\x0estart_revision\x18\x1f \x01(\x03R\rstartRevision\x12;\n" +
 	"\fcluster_time\x18  \x01(\v2\x18.regiondb.v1.ClusterTimeR\vclusterTime\x12*\n" +
-	"\x11first_change_time\x18! \x01(\x03R\x0ffirstChangeTime\"\xc2\x01\n" +
+	"\x11first_change_time\x18! \x01(\x03R\x0ffirstChangeTime\"\xc6\x01\n" +
 	"\vClusterTime\x12+\n" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12+\n" +
-	"\x05steps\x18\x02 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\x128\n" +
-	"\fexpiry_holds\x18\x03 \x03(\v2\x15.regiondb.v1.TimeStepR\vexpiryHolds\x12\x1f\n" +
+	"\x05steps\x18\x02 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\x12<\n" +
+	"\x0eexpiry_freezes\x18\x03 \x03(\v2\x15.regiondb.v1.TimeStepR\rexpiryFreezes\x12\x1f\n" +
 	"\vv3_revision\x18\x04 \x01(\x04R\n" +
 	"v3Revision\",\n" +
 	"\x0eRequestHorizon\x12\x1a\n" +
@@ -3246,7 +3246,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\"6\n" +
 	"\bEventLog\x12*\n" +
-	"\x06events\x18\x01 \x03(\v2\x12.regiondb.v1.EventR\x06events\"\xe1\t\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.regiondb.v1.EventR\x06events\"\xe5\t\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -3259,8 +3259,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\t \x01(\v2\x15.regiondb.v1.SettingsR\bsettings\x12'\n" +
 	"\x0fmetastore_bytes\x18\n" +
 	" \x01(\x04R\x0emetastoreBytes\x121\n" +
-	"\x14cluster_microseconds\x18\v \x01(\x03R\x13clusterMicroseconds\x12$\n" +
-	"\x0eis_expiry_held\x18\f \x01(\bR\fisExpiryHeld\x12%\n" +
+	"\x14cluster_microseconds\x18\v \x01(\x03R\x13clusterMicroseconds\x12(\n" +
+	"\x10is_expiry_frozen\x18\f \x01(\bR\x0eisExpiryFrozen\x12%\n" +
 	"\x0eclock_warnings\x18\r \x03(\tR\rclockWarnings\x12<\n" +
 	"\bproposal\x18\x0e \x01(\v2 .regiondb.v1.DeclarationProposalR\bproposal\x12\x12\n" +
 	"\x04cuts\x18\x0f \x03(\tR\x04cuts\x123\n" +
@@ -3436,7 +3436,7 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	48, // 39: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
 	2,  // 40: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
 	49, // 41: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
-	49, // 42: regiondb.v1.ClusterTime.expiry_holds:type_name -> regiondb.v1.TimeStep
+	49, // 42: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
 	50, // 43: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
 	31, // 44: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
 	50, // 45: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family

@@ -115,7 +115,7 @@ func (x *BackupManifest) GetClusterVersion() uint32 {
 type BeginRestore struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotName string                 `protobuf:"bytes,1,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
-	// Only the name, the schema, the attributes and holds_expiry are read.
+	// Only the name, the schema, the attributes and freezes_expiry are read.
 	Table         *Table `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	PartCount     uint32 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	unknownFields protoimpl.UnknownFields

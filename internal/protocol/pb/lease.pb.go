@@ -367,9 +367,9 @@ type ClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero until the coordinator has learned cluster time.
 	ClusterMicroseconds int64 `protobuf:"varint,1,opt,name=cluster_microseconds,json=clusterMicroseconds,proto3" json:"cluster_microseconds,omitempty"`
-	IsExpiryHeld        bool  `protobuf:"varint,2,opt,name=is_expiry_held,json=isExpiryHeld,proto3" json:"is_expiry_held,omitempty"`
+	IsExpiryFrozen      bool  `protobuf:"varint,2,opt,name=is_expiry_frozen,json=isExpiryFrozen,proto3" json:"is_expiry_frozen,omitempty"`
 	WallMicroseconds    int64 `protobuf:"varint,3,opt,name=wall_microseconds,json=wallMicroseconds,proto3" json:"wall_microseconds,omitempty"`
-	// While expiry is held: the time of the TimeCheckpoint, or zero if it is unknown.
+	// While expiry is frozen: the time of the TimeCheckpoint, or zero if it is unknown.
 	CheckpointMicroseconds int64 `protobuf:"varint,4,opt,name=checkpoint_microseconds,json=checkpointMicroseconds,proto3" json:"checkpoint_microseconds,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -412,9 +412,9 @@ func (x *ClockReading) GetClusterMicroseconds() int64 {
 	return 0
 }
 
-func (x *ClockReading) GetIsExpiryHeld() bool {
+func (x *ClockReading) GetIsExpiryFrozen() bool {
 	if x != nil {
-		return x.IsExpiryHeld
+		return x.IsExpiryFrozen
 	}
 	return false
 }
@@ -550,7 +550,7 @@ func (x *TimeStepLog) GetSteps() []*TimeStep {
 	return nil
 }
 
-// TimeCheckpoint is a recent cluster time at which expiry was not held.
+// TimeCheckpoint is a recent cluster time at which expiry was not frozen.
 type TimeCheckpoint struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	UnixMicroseconds int64                  `protobuf:"varint,1,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
@@ -864,10 +864,10 @@ const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\x05Grant\x12,\n" +
 	"\x04slot\x18\x01 \x01(\v2\x18.regiondb.v1.GrantorSlotR\x04slot\x12+\n" +
 	"\x11lease_nanoseconds\x18\x02 \x01(\x03R\x10leaseNanoseconds\x12/\n" +
-	"\x05clock\x18\x04 \x01(\v2\x19.regiondb.v1.ClockReadingR\x05clockJ\x04\b\x03\x10\x04J\x04\b\x05\x10\b\"\xcd\x01\n" +
+	"\x05clock\x18\x04 \x01(\v2\x19.regiondb.v1.ClockReadingR\x05clockJ\x04\b\x03\x10\x04J\x04\b\x05\x10\b\"\xd1\x01\n" +
 	"\fClockReading\x121\n" +
-	"\x14cluster_microseconds\x18\x01 \x01(\x03R\x13clusterMicroseconds\x12$\n" +
-	"\x0eis_expiry_held\x18\x02 \x01(\bR\fisExpiryHeld\x12+\n" +
+	"\x14cluster_microseconds\x18\x01 \x01(\x03R\x13clusterMicroseconds\x12(\n" +
+	"\x10is_expiry_frozen\x18\x02 \x01(\bR\x0eisExpiryFrozen\x12+\n" +
 	"\x11wall_microseconds\x18\x03 \x01(\x03R\x10wallMicroseconds\x127\n" +
 	"\x17checkpoint_microseconds\x18\x04 \x01(\x03R\x16checkpointMicroseconds\"\x91\x01\n" +
 	"\bTimeStep\x12\x0e\n" +

@@ -46,7 +46,7 @@ type Manifest struct {
 	RequestFloor int64 `protobuf:"varint,9,opt,name=request_floor,json=requestFloor,proto3" json:"request_floor,omitempty"`
 	// Set while any file has precedes_schema_change.
 	SchemaChange *SchemaChange `protobuf:"bytes,10,opt,name=schema_change,json=schemaChange,proto3" json:"schema_change,omitempty"`
-	// Upper bound of the TTL clock at flushed_sequence; zero unless expiry is held.
+	// Upper bound of the TTL clock at flushed_sequence; zero unless expiry is frozen.
 	ExpiryLimit int64 `protobuf:"varint,11,opt,name=expiry_limit,json=expiryLimit,proto3" json:"expiry_limit,omitempty"`
 	// Issue times in the future whose ids were dropped; sorted and disjoint.
 	ForgottenRequests []*IssueTimeRange `protobuf:"bytes,12,rep,name=forgotten_requests,json=forgottenRequests,proto3" json:"forgotten_requests,omitempty"`
@@ -64,9 +64,9 @@ type Manifest struct {
 	HasRequestsBelowFloor bool `protobuf:"varint,21,opt,name=has_requests_below_floor,json=hasRequestsBelowFloor,proto3" json:"has_requests_below_floor,omitempty"`
 	// Only release 0.5.0 sets and reads it. The next commit clears it.
 	OpenClaims []byte `protobuf:"bytes,35,opt,name=open_claims,json=openClaims,proto3" json:"open_claims,omitempty"`
-	// In a snapshot part that was cut during a hold of expiry, the recorded start of that hold. The
-	// regions of a table with holds_expiry pass it on.
-	HoldTime int64 `protobuf:"varint,30,opt,name=hold_time,json=holdTime,proto3" json:"hold_time,omitempty"`
+	// In a snapshot part that was cut during a freeze of expiry, the recorded start of that freeze. The
+	// regions of a table with freezes_expiry pass it on.
+	FreezeTime int64 `protobuf:"varint,30,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
 	// Absent unless the table has had a change retention. In a snapshot part it starts at time_mark.
 	ChangeLog     *ChangeLog `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -236,9 +236,9 @@ func (x *Manifest) GetOpenClaims() []byte {
 	return nil
 }
 
-func (x *Manifest) GetHoldTime() int64 {
+func (x *Manifest) GetFreezeTime() int64 {
 	if x != nil {
-		return x.HoldTime
+		return x.FreezeTime
 	}
 	return 0
 }
@@ -800,7 +800,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\x83\b\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\x87\b\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -822,8 +822,9 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x14unused_request_times\x18\x13 \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x12unusedRequestTimes\x127\n" +
 	"\x18has_requests_below_floor\x18\x15 \x01(\bR\x15hasRequestsBelowFloor\x12\x1f\n" +
 	"\vopen_claims\x18# \x01(\fR\n" +
-	"openClaims\x12\x1b\n" +
-	"\thold_time\x18\x1e \x01(\x03R\bholdTime\x125\n" +
+	"openClaims\x12\x1f\n" +
+	"\vfreeze_time\x18\x1e \x01(\x03R\n" +
+	"freezeTime\x125\n" +
 	"\n" +
 	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\"\x80\x03\n" +
 	"\tChangeLog\x120\n" +

@@ -13,10 +13,10 @@ const MaxClockLead = 10 * time.Second
 // TimeCheckpointInterval is the age at which a TimeCheckpoint is renewed.
 const TimeCheckpointInterval = time.Minute
 
-// GetHoldTime returns the latest cluster time at which the cluster may have stopped before the
-// current hold of expiry. It returns zero if expiry is not held, or if that time is unknown.
-func (x *ClockReading) GetHoldTime() int64 {
-	if !x.IsExpiryHeld || x.CheckpointMicroseconds == 0 {
+// GetFreezeTime returns the latest cluster time at which the cluster may have stopped before the
+// current freeze of expiry. It returns zero if expiry is not frozen, or if that time is unknown.
+func (x *ClockReading) GetFreezeTime() int64 {
+	if !x.IsExpiryFrozen || x.CheckpointMicroseconds == 0 {
 		return 0
 	}
 	return min(x.CheckpointMicroseconds+TimeCheckpointInterval.Microseconds(), x.ClusterMicroseconds)
@@ -33,18 +33,18 @@ func (x *Manifest) MayHaveRows() bool {
 }
 
 // AdvanceClock brings the manifest of a snapshot or a backup to now, so that a region that
-// opens it never shows a cell that has expired since. While expiry is held, the TTL clock
-// advances only to the start of the hold, and not at all if the manifest was cut during that hold.
+// opens it never shows a cell that has expired since. While expiry is frozen, the TTL clock
+// advances only to the start of the freeze, and not at all if the manifest was cut during that freeze.
 // It does not follow the manifest's clock into the future.
 func (x *Manifest) AdvanceClock(now *ClockReading) {
-	if !now.IsExpiryHeld && x.TimestampMark-now.ClusterMicroseconds <= MaxClockLead.Microseconds() {
+	if !now.IsExpiryFrozen && x.TimestampMark-now.ClusterMicroseconds <= MaxClockLead.Microseconds() {
 		x.ExpiryLimit = 0
 	} else {
-		x.holdExpiry()
-		if !now.IsExpiryHeld {
+		x.freezeExpiry()
+		if !now.IsExpiryFrozen {
 			x.ExpiryLimit = max(x.ExpiryLimit, now.ClusterMicroseconds)
-		} else if x.HoldTime != now.GetHoldTime() {
-			x.ExpiryLimit = max(x.ExpiryLimit, now.GetHoldTime())
+		} else if x.FreezeTime != now.GetFreezeTime() {
+			x.ExpiryLimit = max(x.ExpiryLimit, now.GetFreezeTime())
 		}
 	}
 	x.TimestampMark = max(x.TimestampMark, now.ClusterMicroseconds)
@@ -53,7 +53,7 @@ func (x *Manifest) AdvanceClock(now *ClockReading) {
 // RaiseTimestampMark leaves the TTL clock as it is.
 func (x *Manifest) RaiseTimestampMark(timestamp int64) {
 	if timestamp > x.TimestampMark {
-		x.holdExpiry()
+		x.freezeExpiry()
 		x.TimestampMark = timestamp
 	}
 }
@@ -67,7 +67,7 @@ func (x *Manifest) RaiseExpiryTime(expiryTime int64) {
 	}
 }
 
-func (x *Manifest) holdExpiry() {
+func (x *Manifest) freezeExpiry() {
 	if x.ExpiryLimit == 0 || x.ExpiryLimit > x.TimestampMark {
 		x.ExpiryLimit = max(x.TimestampMark, 1)
 	}
@@ -75,8 +75,8 @@ func (x *Manifest) holdExpiry() {
 
 // GetRestoreTime returns the reading to which a restore into x advances the clocks of a manifest.
 func (x *Table) GetRestoreTime(now *ClockReading) *ClockReading {
-	if x.HoldsExpiry {
-		return &ClockReading{ClusterMicroseconds: now.ClusterMicroseconds, IsExpiryHeld: true}
+	if x.FreezesExpiry {
+		return &ClockReading{ClusterMicroseconds: now.ClusterMicroseconds, IsExpiryFrozen: true}
 	}
 	return now
 }
@@ -84,7 +84,7 @@ func (x *Table) GetRestoreTime(now *ClockReading) *ClockReading {
 // ListFrozenClocks returns the TTL clocks of parts, or nil unless all were cut during the freeze of expiry that began at freezeTime.
 func ListFrozenClocks(parts []*SnapshotPart, freezeTime int64) (clocks []*FrozenClock) {
 	for _, part := range parts {
-		if part.Manifest.HoldTime != freezeTime {
+		if part.Manifest.FreezeTime != freezeTime {
 			return nil
 		}
 		clocks = append(clocks, &FrozenClock{StartKey: part.StartKey, EndKey: part.EndKey, ExpiryTime: part.Manifest.GetExpiryTime()})

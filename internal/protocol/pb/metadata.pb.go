@@ -614,7 +614,7 @@ type Table struct {
 	// The leader deletes such a table, and its snapshot of the same name, unless it is renewed.
 	IsTemporary bool `protobuf:"varint,11,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
 	// The TTL clocks of this temporary table move only by a ClockAdvance.
-	HoldsExpiry bool `protobuf:"varint,12,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
+	FreezesExpiry bool `protobuf:"varint,12,opt,name=freezes_expiry,json=freezesExpiry,proto3" json:"freezes_expiry,omitempty"`
 	// The ids that the table had before each of its undrops. Only a prune reads them.
 	FormerIds []uint64 `protobuf:"varint,13,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
 	// The latest alterations of attributes under a change retention, oldest first. Only a restore
@@ -726,9 +726,9 @@ func (x *Table) GetIsTemporary() bool {
 	return false
 }
 
-func (x *Table) GetHoldsExpiry() bool {
+func (x *Table) GetFreezesExpiry() bool {
 	if x != nil {
-		return x.HoldsExpiry
+		return x.FreezesExpiry
 	}
 	return false
 }
@@ -1905,7 +1905,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
 	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
-	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xf0\x06\n" +
+	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xf4\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1919,8 +1919,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x13creation_request_id\x18\t \x01(\x06R\x11creationRequestId\x121\n" +
 	"\bfollower\x18\n" +
 	" \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\x12!\n" +
-	"\fis_temporary\x18\v \x01(\bR\visTemporary\x12!\n" +
-	"\fholds_expiry\x18\f \x01(\bR\vholdsExpiry\x12\x1d\n" +
+	"\fis_temporary\x18\v \x01(\bR\visTemporary\x12%\n" +
+	"\x0efreezes_expiry\x18\f \x01(\bR\rfreezesExpiry\x12\x1d\n" +
 	"\n" +
 	"former_ids\x18\r \x03(\x04R\tformerIds\x12I\n" +
 	"\x11attribute_changes\x18\x14 \x03(\v2\x1c.regiondb.v1.AttributeChangeR\x10attributeChanges\x12D\n" +

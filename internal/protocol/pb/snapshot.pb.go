@@ -150,9 +150,9 @@ type Snapshot struct {
 	FirstPartId uint64 `protobuf:"varint,21,opt,name=first_part_id,json=firstPartId,proto3" json:"first_part_id,omitempty"`
 	// The cluster took it as the base of restores to an instant, and deletes it by itself.
 	IsRestoreBase bool `protobuf:"varint,30,opt,name=is_restore_base,json=isRestoreBase,proto3" json:"is_restore_base,omitempty"`
-	// The recorded start of the hold of expiry during which it was cut, or zero. Releases up to
+	// The recorded start of the freeze of expiry during which it was cut, or zero. Releases up to
 	// 0.4.0 did not set it.
-	HoldTime      int64 `protobuf:"varint,31,opt,name=hold_time,json=holdTime,proto3" json:"hold_time,omitempty"`
+	FreezeTime    int64 `protobuf:"varint,31,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,9 +257,9 @@ func (x *Snapshot) GetIsRestoreBase() bool {
 	return false
 }
 
-func (x *Snapshot) GetHoldTime() int64 {
+func (x *Snapshot) GetFreezeTime() int64 {
 	if x != nil {
-		return x.HoldTime
+		return x.FreezeTime
 	}
 	return 0
 }
@@ -756,9 +756,9 @@ type RestoreResult struct {
 	IsCountPartial bool `protobuf:"varint,2,opt,name=is_count_partial,json=isCountPartial,proto3" json:"is_count_partial,omitempty"`
 	// The snapshot that has the expired cells.
 	SnapshotName string `protobuf:"bytes,3,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
-	// The created table has Table.holds_expiry.
-	HoldsExpiry bool `protobuf:"varint,4,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
-	// Manifest.hold_time of the snapshot's parts.
+	// The created table has Table.freezes_expiry.
+	FreezesExpiry bool `protobuf:"varint,4,opt,name=freezes_expiry,json=freezesExpiry,proto3" json:"freezes_expiry,omitempty"`
+	// Manifest.freeze_time of the snapshot's parts.
 	SnapshotFreezeTime int64 `protobuf:"varint,5,opt,name=snapshot_freeze_time,json=snapshotFreezeTime,proto3" json:"snapshot_freeze_time,omitempty"`
 	// The TTL clocks of the snapshot's table in the freeze of RestoreSnapshot.freeze_time, if
 	// another snapshot has them. They cover the key space in order.
@@ -818,9 +818,9 @@ func (x *RestoreResult) GetSnapshotName() string {
 	return ""
 }
 
-func (x *RestoreResult) GetHoldsExpiry() bool {
+func (x *RestoreResult) GetFreezesExpiry() bool {
 	if x != nil {
-		return x.HoldsExpiry
+		return x.FreezesExpiry
 	}
 	return false
 }
@@ -1089,16 +1089,16 @@ type RestoreSnapshot struct {
 	// Of the created table.
 	Follower    *Follower `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
 	IsTemporary bool      `protobuf:"varint,6,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
-	// Asks for Table.holds_expiry.
-	HoldsExpiry bool `protobuf:"varint,7,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
+	// Asks for Table.freezes_expiry.
+	FreezesExpiry bool `protobuf:"varint,7,opt,name=freezes_expiry,json=freezesExpiry,proto3" json:"freezes_expiry,omitempty"`
 	// Unless zero, the created table gets the attributes that the snapshot's table had at this
 	// later cluster time.
 	AttributeTime int64 `protobuf:"varint,8,opt,name=attribute_time,json=attributeTime,proto3" json:"attribute_time,omitempty"`
 	// The created table's attribute of deletion protection, and its grants.
 	Protection []byte           `protobuf:"bytes,9,opt,name=protection,proto3" json:"protection,omitempty"`
 	Grants     map[string]Right `protobuf:"bytes,10,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=regiondb.v1.Right"`
-	// With holds_expiry: zero, or the start of the freeze of expiry in which the replay ends. It becomes
-	// Manifest.hold_time of the created regions. A leader of release 0.5.0 ignores it.
+	// With freezes_expiry: zero, or the start of the freeze of expiry in which the replay ends. It becomes
+	// Manifest.freeze_time of the created regions. A leader of release 0.5.0 ignores it.
 	FreezeTime    int64 `protobuf:"varint,11,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1176,9 +1176,9 @@ func (x *RestoreSnapshot) GetIsTemporary() bool {
 	return false
 }
 
-func (x *RestoreSnapshot) GetHoldsExpiry() bool {
+func (x *RestoreSnapshot) GetFreezesExpiry() bool {
 	if x != nil {
-		return x.HoldsExpiry
+		return x.FreezesExpiry
 	}
 	return false
 }
@@ -1441,7 +1441,7 @@ var File_regiondb_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\xeb\x03\n" +
+	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\xef\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -1453,8 +1453,9 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x13expiry_microseconds\x18\a \x01(\x03R\x12expiryMicroseconds\x12!\n" +
 	"\fis_temporary\x18\x14 \x01(\bR\visTemporary\x12\"\n" +
 	"\rfirst_part_id\x18\x15 \x01(\x04R\vfirstPartId\x12&\n" +
-	"\x0fis_restore_base\x18\x1e \x01(\bR\risRestoreBase\x12\x1b\n" +
-	"\thold_time\x18\x1f \x01(\x03R\bholdTime\"U\n" +
+	"\x0fis_restore_base\x18\x1e \x01(\bR\risRestoreBase\x12\x1f\n" +
+	"\vfreeze_time\x18\x1f \x01(\x03R\n" +
+	"freezeTime\"U\n" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
@@ -1507,12 +1508,12 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x06schema\x18\x04 \x01(\v2\x13.regiondb.v1.SchemaR\x06schema\":\n" +
 	"\x19CountExpiredCellsResponse\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\x01 \x01(\x04R\tcellCount\"\xa0\x02\n" +
+	"cell_count\x18\x01 \x01(\x04R\tcellCount\"\xa4\x02\n" +
 	"\rRestoreResult\x12,\n" +
 	"\x12expired_cell_count\x18\x01 \x01(\x04R\x10expiredCellCount\x12(\n" +
 	"\x10is_count_partial\x18\x02 \x01(\bR\x0eisCountPartial\x12#\n" +
-	"\rsnapshot_name\x18\x03 \x01(\tR\fsnapshotName\x12!\n" +
-	"\fholds_expiry\x18\x04 \x01(\bR\vholdsExpiry\x120\n" +
+	"\rsnapshot_name\x18\x03 \x01(\tR\fsnapshotName\x12%\n" +
+	"\x0efreezes_expiry\x18\x04 \x01(\bR\rfreezesExpiry\x120\n" +
 	"\x14snapshot_freeze_time\x18\x05 \x01(\x03R\x12snapshotFreezeTime\x12=\n" +
 	"\rfrozen_clocks\x18\x06 \x03(\v2\x18.regiondb.v1.FrozenClockR\ffrozenClocks\"d\n" +
 	"\vFrozenClock\x12\x1b\n" +
@@ -1534,15 +1535,15 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12+\n" +
 	"\x11unix_microseconds\x18\x03 \x01(\x03R\x10unixMicroseconds\x12#\n" +
 	"\ruses_receipts\x18\x04 \x01(\bR\fusesReceipts\x12%\n" +
-	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xf4\x03\n" +
+	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xf8\x03\n" +
 	"\x0fRestoreSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ereplaces_range\x18\x02 \x01(\bR\rreplacesRange\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x121\n" +
 	"\bfollower\x18\x05 \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\x12!\n" +
-	"\fis_temporary\x18\x06 \x01(\bR\visTemporary\x12!\n" +
-	"\fholds_expiry\x18\a \x01(\bR\vholdsExpiry\x12%\n" +
+	"\fis_temporary\x18\x06 \x01(\bR\visTemporary\x12%\n" +
+	"\x0efreezes_expiry\x18\a \x01(\bR\rfreezesExpiry\x12%\n" +
 	"\x0eattribute_time\x18\b \x01(\x03R\rattributeTime\x12\x1e\n" +
 	"\n" +
 	"protection\x18\t \x01(\fR\n" +

@@ -48,7 +48,7 @@ func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys ro
 	}
 	adopted := Adoption{Manifest: &pb.Manifest{
 		RegionId: source.RegionId, Files: source.Files, ReplicaServerIds: source.ReplicaServerIds,
-		Schema: schema, SchemaChange: source.SchemaChange, TimestampMark: source.TimestampMark, ExpiryLimit: source.ExpiryLimit, HoldTime: source.HoldTime,
+		Schema: schema, SchemaChange: source.SchemaChange, TimestampMark: source.TimestampMark, ExpiryLimit: source.ExpiryLimit, FreezeTime: source.FreezeTime,
 	}}
 	if err := e.advanceManifestClock(adopted.Manifest, table); err != nil {
 		return Adoption{}, err
@@ -74,7 +74,7 @@ func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys ro
 // CountExpiredCells decodes every row in keys of source, and returns how many cells exist at
 // its TTL clock, but have expired by now under schema.
 func (e *Engine) CountExpiredCells(ctx context.Context, source *pb.Manifest, keys row.Range, schema *pb.Schema) (uint64, error) {
-	restored := &pb.Manifest{Schema: schema, TimestampMark: source.TimestampMark, ExpiryLimit: source.ExpiryLimit, HoldTime: source.HoldTime}
+	restored := &pb.Manifest{Schema: schema, TimestampMark: source.TimestampMark, ExpiryLimit: source.ExpiryLimit, FreezeTime: source.FreezeTime}
 	if err := e.advanceManifestClock(restored, &pb.Table{}); err != nil {
 		return 0, err
 	}
@@ -83,8 +83,8 @@ func (e *Engine) CountExpiredCells(ctx context.Context, source *pb.Manifest, key
 	return counts.ExpiredCellCount, err
 }
 
-// GetHoldTime returns pb.Manifest.HoldTime for a part that is cut now.
-func (e *Engine) GetHoldTime() int64 { return regionclock.ReadSource(e.config.Clock).GetHoldTime() }
+// GetFreezeTime returns pb.Manifest.FreezeTime for a part that is cut now.
+func (e *Engine) GetFreezeTime() int64 { return regionclock.ReadSource(e.config.Clock).GetFreezeTime() }
 
 func (e *Engine) advanceManifestClock(manifest *pb.Manifest, table *pb.Table) error {
 	now := regionclock.ReadSource(e.config.Clock)

@@ -31,7 +31,7 @@ func TestHeldExpiryStandsStillWhileTimestampsAdvance(t *testing.T) {
 		h.applyOperations("expired", setCell("q", "v"))
 		h.advanceTime(2 * time.Minute)
 		h.applyOperations("r", setCell("q", "a"))
-		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clusterClock.IsExpiryFrozen.Store(true)
 		h.clock.SetMicroseconds(startTime + 365*day)
 		require.Equal(h.t, startTime+365*day, h.applyOperations("r", appendValue("b")).Cells[0].Timestamp)
 		for index, interrupt := range interruptions {
@@ -43,7 +43,7 @@ func TestHeldExpiryStandsStillWhileTimestampsAdvance(t *testing.T) {
 		require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{TtlMicroseconds: 50 * second})))
 		require.Equal(h.t, "ab a", h.getValues("r"))
 
-		h.clusterClock.IsExpiryHeld.Store(false)
+		h.clusterClock.IsExpiryFrozen.Store(false)
 		h.advanceTime(time.Second)
 		require.Equal(h.t, "ab", h.getValues("r"))
 	})
@@ -52,11 +52,11 @@ func TestHeldExpiryStandsStillWhileTimestampsAdvance(t *testing.T) {
 func TestExpiryStaysHeldWhileTheRegionClockIsInTheFuture(t *testing.T) {
 	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second}, func(h *harness) {
 		h.applyOperations("r", setCell("q", "a"))
-		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clusterClock.IsExpiryFrozen.Store(true)
 		h.clock.SetMicroseconds(startTime + day)
 		h.applyOperations("r", setCell("q", "b"))
 		h.clock.SetMicroseconds(startTime + second)
-		h.clusterClock.IsExpiryHeld.Store(false)
+		h.clusterClock.IsExpiryFrozen.Store(false)
 		h.applyOperations("r", setCell("q", "c"))
 		require.Equal(h.t, "c b a", h.getValues("r"))
 		require.NoError(h.t, h.region.RepairClock(h.t.Context()))

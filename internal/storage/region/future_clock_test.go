@@ -148,7 +148,7 @@ func TestCellThatAReadOmittedWhileTheLogStalledDoesNotReturnUnderAHold(t *testin
 		h.advanceTime(time.Second)
 		h.advanceTime(2 * time.Minute)
 		expected := h.getValues("r")
-		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clusterClock.IsExpiryFrozen.Store(true)
 		h.Log.Resume()
 		h.restartRegion()
 		require.Equal(h.t, expected, h.getValues("r"))
@@ -173,7 +173,7 @@ func TestCellExpiresWhileTheLogRefusesWrites(t *testing.T) {
 				h.advanceTime(4 * time.Second)
 				require.Empty(h.t, h.getValues("r"))
 
-				h.clusterClock.IsExpiryHeld.Store(true)
+				h.clusterClock.IsExpiryFrozen.Store(true)
 				h.Log.SetAppendError(nil)
 				h.Log.Resume()
 				for _, step := range []func(){func() {}, h.flushRegion, h.restartRegion} {
@@ -339,10 +339,10 @@ func TestCellsExpireByClusterTimeUnderAFutureClock(t *testing.T) {
 		h.applyOperations("expiring", setCell("q", "v"))
 		h.writeDuringStep(600 * second)
 		require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{TtlMicroseconds: 10 * second})))
-		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clusterClock.IsExpiryFrozen.Store(true)
 		h.advanceTime(20 * time.Second)
 		require.Equal(h.t, []string{"expiring", "step"}, listKeys(h.t, h.region))
-		h.clusterClock.IsExpiryHeld.Store(false)
+		h.clusterClock.IsExpiryFrozen.Store(false)
 		h.advanceTime(time.Second)
 		for index, interrupt := range interruptions[:3] {
 			interrupt(h)

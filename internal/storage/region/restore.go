@@ -51,10 +51,10 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 			return err
 		}
 	}
-	// A region that was empty or absent when expiry was held has an older TTL clock than the hold. Its other rows keep that.
+	// A region that was empty or absent when expiry was frozen has an older TTL clock than the freeze. Its other rows keep that.
 	if now := regionclock.ReadSource(r.engine.config.Clock); ingestion.schema.HasTTL() && ingestion.beginTime.GetExpiryTime() < now.CheckpointMicroseconds {
-		expiryTime := now.GetHoldTime()
-		if source.HoldTime == expiryTime {
+		expiryTime := now.GetFreezeTime()
+		if source.FreezeTime == expiryTime {
 			expiryTime = min(expiryTime, getFlushedExpiryTime(source))
 		}
 		if expiryTime > ingestion.beginTime.GetExpiryTime() {

@@ -43,7 +43,7 @@ func TestRestoreUnderHeldExpiryReturnsNoExpiredCell(t *testing.T) {
 		h.flushRegion()
 		require.Equal(h.t, []string{"restored"}, listKeys(h.t, source))
 
-		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clusterClock.IsExpiryFrozen.Store(true)
 		h.region = target
 		h.applyOperations("unaffected", setCell("q", "v")) // The TTL clock of target stays at startTime.
 		err := h.restoreRange(target, newRequestID(startTime+90*second, 1), row.Range{End: []byte("s")}, source.GetManifest())
@@ -60,7 +60,7 @@ func TestRestoreUnderHeldExpiryExpiresNoCellOutsideItsRange(t *testing.T) {
 			}
 			h.flushRegion()
 			snapshot := h.region.GetManifest()
-			h.clusterClock.IsExpiryHeld.Store(true)
+			h.clusterClock.IsExpiryFrozen.Store(true)
 			h.clusterClock.CheckpointTime.Store(startTime + 300*second)
 			h.clock.SetMicroseconds(startTime + day)
 			require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{MaxVersions: 1, TtlMicroseconds: ttl})))

@@ -180,9 +180,9 @@ func TestCellsExpireWhileASchemaChangeWaitsForTheLog(t *testing.T) {
 // expiryLimitCauses give the next record an expiry limit. Each returns the function that lets cells expire again.
 var expiryLimitCauses = map[string]func(*harness) func(){
 	"hold": func(h *harness) func() {
-		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clusterClock.IsExpiryFrozen.Store(true)
 		h.clock.SetMicroseconds(startTime + day)
-		return func() { h.clusterClock.IsExpiryHeld.Store(false) }
+		return func() { h.clusterClock.IsExpiryFrozen.Store(false) }
 	},
 	"future clock": func(h *harness) func() {
 		require.NoError(h.t, h.region.AdvanceClocks(h.t.Context(), &pb.ClockAdvance{MinTimestamp: startTime + day}))
@@ -207,7 +207,7 @@ func TestCellsExpireWhileTheLogStallsAfterARecordWithAnExpiryLimit(t *testing.T)
 				require.Equal(h.t, "v", h.getValues("live"), name)
 				require.ErrorIs(h.t, h.getReadError("appended", nil), region.ErrOverdueCell, name)
 
-				h.clusterClock.IsExpiryHeld.Store(true)
+				h.clusterClock.IsExpiryFrozen.Store(true)
 				h.Log.Resume()
 				require.NoError(h.t, h.region.UpdateManifest(h.t.Context(), func(*pb.Manifest) {}))
 				interrupt(h)

@@ -60,13 +60,13 @@ func (h *harness) openUndecidedRegion() *regiontest.Region {
 func TestCellsExpireAfterAnUndecidedRecordThatHeldExpiry(t *testing.T) {
 	runWithRegion(t, region.Config{}, &pb.Family{MaxVersions: 1, TtlMicroseconds: 10 * second}, func(h *harness) {
 		h.applyOperations("expired", setCell("q", "1"))
-		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clusterClock.IsExpiryFrozen.Store(true)
 		h.clock.SetMicroseconds(startTime + day)
 		h.applyOperations("undecided", setCell("q", "2"))
 		h.Log.SetAppendError(region.ErrUnavailable)
 		successor := &harness{t: h.t, region: h.openUndecidedRegion()}
 
-		h.clusterClock.IsExpiryHeld.Store(false)
+		h.clusterClock.IsExpiryFrozen.Store(false)
 		require.ErrorIs(h.t, successor.getReadError("expired", nil), region.ErrOverdueCell)
 		var committedTime int64
 		require.NoError(h.t, successor.region.CommitUndecidedClock(func(expiryTime int64) error {

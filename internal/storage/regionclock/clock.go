@@ -107,7 +107,7 @@ func (c *Clock) SetGranularity(microseconds int64) {
 func (c *Clock) SetReplayRules(table *pb.Table) {
 	isRestoring := table.GetIsTemporary() || len(table.GetAttributes()[row.IncompleteRestoreAttribute]) > 0
 	c.isCopy = table.GetFollower() != nil
-	c.isReplay, c.freezesExpiry = c.isCopy || isRestoring, table.GetHoldsExpiry()
+	c.isReplay, c.freezesExpiry = c.isCopy || isRestoring, table.GetFreezesExpiry()
 }
 
 // IsCopy returns WriteTime.IsCopy.

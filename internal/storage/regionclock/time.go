@@ -28,7 +28,7 @@ type Source interface {
 // ReadSource returns the current reading of source.
 func ReadSource(source Source) *pb.ClockReading {
 	clusterTime, isExpiryFrozen := source.ReadTime()
-	return &pb.ClockReading{ClusterMicroseconds: clusterTime, IsExpiryHeld: isExpiryFrozen, CheckpointMicroseconds: source.GetCheckpointTime()}
+	return &pb.ClockReading{ClusterMicroseconds: clusterTime, IsExpiryFrozen: isExpiryFrozen, CheckpointMicroseconds: source.GetCheckpointTime()}
 }
 
 // IsInFuture reports whether timestamp is too far ahead for cluster time to be left to catch up.

@@ -127,7 +127,7 @@ var mutants = []mutant{
 		"cluster/clustertime", "DelayedRepliesDoNotSetAStartBack",
 	},
 	{
-		"a far step across a restart holds expiry",
+		"a far step across a restart freezes expiry",
 		"cluster/clustertime/start.go", "k.checkpointTime != 0 &&", "false &&",
 		"server", "FarStepAcrossFullRestart",
 	},
@@ -197,7 +197,7 @@ var mutants = []mutant{
 		"replication/wal", "AfterAFailedProbe",
 	},
 	{
-		"a region clock in the future holds expiry",
+		"a region clock in the future freezes expiry",
 		"storage/regionclock/clock.go", "isExpiryFrozen || IsInFuture(next.Timestamp, clusterTime)", "isExpiryFrozen",
 		"storage/region", "ExpiryStaysHeld",
 	},

@@ -59,8 +59,8 @@ var snapshotMutants = []mutant{
 		"coordinator", "RunOneAtATimeAcrossLeaders",
 	},
 	{
-		"a replay trusts no hold of expiry for a base before cluster version 3",
-		"frontend/pointintime/pointintime.go", "MayLackHolds: !now.FollowsV3(base.Id)", "MayLackHolds: false",
+		"a replay trusts no freeze of expiry for a base before cluster version 3",
+		"frontend/pointintime/pointintime.go", "MayLackFreezes: !now.FollowsV3(base.Id)", "MayLackFreezes: false",
 		"frontend/pointintime", "EarlierReleaseEnded|DatedIntoALaterHoldHasNoExpiredCell",
 	},
 	{
@@ -85,7 +85,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"the clone of a replay expires no cell by the current time",
-		"storage/regionclock/clock.go", "table.GetHoldsExpiry()", "false",
+		"storage/regionclock/clock.go", "table.GetFreezesExpiry()", "false",
 		"frontend/pointintime", "AppliesTheTargetsTTL",
 	},
 	{

@@ -20,17 +20,17 @@ var timeMutants = []mutant{
 	},
 	{
 		"a replay applies the frozen clocks of a later snapshot",
-		"frontend/pointintime/expiry_hold.go", "min(frozen.ExpiryTime, s.times.Instant)", "0",
+		"frontend/pointintime/expiry_freeze.go", "min(frozen.ExpiryTime, s.times.Instant)", "0",
 		"testing/timemodel", "Scripts/before_the_first_snapshot",
 	},
 	{
 		"a frozen clock does not pass the instant of a replay",
-		"frontend/pointintime/expiry_hold.go", "min(frozen.ExpiryTime, s.times.Instant)", "frozen.ExpiryTime",
+		"frontend/pointintime/expiry_freeze.go", "min(frozen.ExpiryTime, s.times.Instant)", "frozen.ExpiryTime",
 		"testing/timemodel", "Scripts/before_the_first_snapshot",
 	},
 	{
 		"the result of a replay keeps its frozen clocks",
-		"coordinator/admin_restore.go", "parts[index].Manifest.HoldTime = freezeTime", "",
+		"coordinator/admin_restore.go", "parts[index].Manifest.FreezeTime = freezeTime", "",
 		"frontend/pointintime", "BeforeTheFirstBaseOfAFreeze",
 	},
 	{

@@ -59,7 +59,7 @@ type Region struct {
 // Clock is a regionclock.Source that takes its time from a wall clock.
 type Clock struct {
 	clock.Clock
-	IsExpiryHeld atomic.Bool
+	IsExpiryFrozen atomic.Bool
 	// MaxLag is a time.Duration.
 	MaxLag atomic.Int64
 	// CheckpointTime is zero if the start of a hold is unknown.
@@ -67,7 +67,7 @@ type Clock struct {
 }
 
 // ReadTime implements regionclock.Source.
-func (c *Clock) ReadTime() (int64, bool) { return c.GetMicroseconds(), c.IsExpiryHeld.Load() }
+func (c *Clock) ReadTime() (int64, bool) { return c.GetMicroseconds(), c.IsExpiryFrozen.Load() }
 
 // GetCheckpointTime implements regionclock.Source.
 func (c *Clock) GetCheckpointTime() int64 { return c.CheckpointTime.Load() }

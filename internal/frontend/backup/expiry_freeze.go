@@ -12,75 +12,75 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// inferExpiryHolds sets j.mayLackHolds. It adds the cluster's own holds of expiry to a backup and to
-// segments that record none, as those of release 0.4.0 do. The holds of another cluster are unknown.
-func (j *restoreJob) inferExpiryHolds(ctx context.Context) error {
+// inferExpiryFreezes sets j.mayLackFreezes. It adds the cluster's own freezes of expiry to a backup and to
+// segments that record none, as those of release 0.4.0 do. The freezes of another cluster are unknown.
+func (j *restoreJob) inferExpiryFreezes(ctx context.Context) error {
 	hasVersion3 := clusterversion.Version(j.manifest.ClusterVersion) >= clusterversion.V3
 	if j.manifest.ClusterId != j.clusterID {
-		j.mayLackHolds = j.replay != nil && (j.replay.lacksDefinition || !hasVersion3)
+		j.mayLackFreezes = j.replay != nil && (j.replay.lacksDefinition || !hasVersion3)
 		return nil
 	}
 	now, err := consumer.GetClusterTime(ctx, j.cluster, "")
 	if err != nil {
 		return err
 	}
-	j.mayLackHolds = !hasVersion3 && !now.FollowsV3(j.manifest.Parts[0].SnapshotId)
+	j.mayLackFreezes = !hasVersion3 && !now.FollowsV3(j.manifest.Parts[0].SnapshotId)
 	if !j.manifest.Table.Schema.HasTTL() {
 		return nil
 	}
 	backupTime := j.manifest.UnixMicroseconds
-	// A backup that is dated ahead of its snapshot can precede the hold that contains its date.
+	// A backup that is dated ahead of its snapshot can precede the freeze that contains its date.
 	if backupTime > now.UnixMicroseconds || isDatedByCursor(j.manifest) {
 		return nil
 	}
-	if hold, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, backupTime); isHeld {
+	if freeze, isFrozen := consumer.FindExpiryFreeze(now.ExpiryFreezes, backupTime); isFrozen {
 		for _, part := range j.manifest.Parts {
-			if mayPrecedeHold(part.Manifest, hold) {
-				j.ambiguousHold = &hold
+			if mayPrecedeFreeze(part.Manifest, freeze) {
+				j.ambiguousFreeze = &freeze
 			} else {
-				part.Manifest.HoldTime = cmp.Or(part.Manifest.HoldTime, hold.Start)
+				part.Manifest.FreezeTime = cmp.Or(part.Manifest.FreezeTime, freeze.Start)
 			}
 		}
 	}
-	if j.replay != nil && j.replay.lacksDefinition && len(j.replay.expiryHolds) == 0 {
-		j.replay.expiryHolds = now.ExpiryHolds
+	if j.replay != nil && j.replay.lacksDefinition && len(j.replay.expiryFreezes) == 0 {
+		j.replay.expiryFreezes = now.ExpiryFreezes
 	}
 	return nil
 }
 
-// mayPrecedeHold reports whether a part that is dated into hold could be from an earlier hold whose clocks
-// were ahead. Its TTL clock then precedes the last checkpoint of cluster time before hold. So does that
-// of a part of hold whose region was empty or unavailable at that checkpoint.
-func mayPrecedeHold(part *pb.Manifest, hold client.TimeRange) bool {
+// mayPrecedeFreeze reports whether a part that is dated into freeze could be from an earlier freeze whose clocks
+// were ahead. Its TTL clock then precedes the last checkpoint of cluster time before freeze. So does that
+// of a part of freeze whose region was empty or unavailable at that checkpoint.
+func mayPrecedeFreeze(part *pb.Manifest, freeze client.TimeRange) bool {
 	expiryTime := min(part.TimestampMark, cmp.Or(part.ExpiryLimit, part.TimestampMark))
-	return part.HoldTime == 0 && len(part.Files) > 0 && expiryTime < hold.Start-pb.TimeCheckpointInterval.Microseconds()
+	return part.FreezeTime == 0 && len(part.Files) > 0 && expiryTime < freeze.Start-pb.TimeCheckpointInterval.Microseconds()
 }
 
-// getBaseTime returns pointintime.ReplayTimes.BaseTime. A backup that may precede a hold is no base of that hold.
+// getBaseTime returns pointintime.ReplayTimes.BaseTime. A backup that may precede a freeze is no base of that freeze.
 func (j *restoreJob) getBaseTime() int64 {
-	if j.ambiguousHold != nil {
-		return j.ambiguousHold.Start - 1
+	if j.ambiguousFreeze != nil {
+		return j.ambiguousFreeze.Start - 1
 	}
 	return j.manifest.UnixMicroseconds
 }
 
-// checkAmbiguousExpiry follows the import. It refuses a backup with cells that exist only if it is from the current hold.
+// checkAmbiguousExpiry follows the import. It refuses a backup with cells that exist only if it is from the current freeze.
 func (j *restoreJob) checkAmbiguousExpiry() error {
 	cellCount := j.expiredCellCount.Load()
-	if j.ambiguousHold == nil || j.ambiguousHold.End != math.MaxInt64 || cellCount == 0 {
+	if j.ambiguousFreeze == nil || j.ambiguousFreeze.End != math.MaxInt64 || cellCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("backup %s does not record whether it is from the current hold of expiry, so %d of its cells may have expired before that hold; "+
+	return fmt.Errorf("backup %s does not record whether it is from the current freeze of expiry, so %d of its cells may have expired before that freeze; "+
 		"pass --no-ttl to keep them, or repeat this after `regiondb clock confirm`; no table was changed", formatID(j.manifest), cellCount)
 }
 
 // findFrozenClocks precedes the import. If the replay ends in a freeze of expiry that the backup precedes, it
 // returns the TTL clocks in the first later backup of that freeze, if any, and marks the parts as of that freeze.
 func (j *restoreJob) findFrozenClocks(ctx context.Context) ([]*pb.FrozenClock, error) {
-	if j.replay == nil || j.mayLackHolds {
+	if j.replay == nil || j.mayLackFreezes {
 		return nil, nil
 	}
-	freeze, isFrozen := consumer.FindExpiryHold(j.replay.expiryHolds, j.replay.instant)
+	freeze, isFrozen := consumer.FindExpiryFreeze(j.replay.expiryFreezes, j.replay.instant)
 	if !isFrozen || pb.ListFrozenClocks(j.manifest.Parts, freeze.Start) != nil {
 		return nil, nil
 	}
@@ -95,7 +95,7 @@ func (j *restoreJob) findFrozenClocks(ctx context.Context) ([]*pb.FrozenClock, e
 		}
 		if clocks := pb.ListFrozenClocks(later.Parts, freeze.Start); clocks != nil {
 			for _, part := range j.manifest.Parts {
-				part.Manifest.HoldTime = freeze.Start
+				part.Manifest.FreezeTime = freeze.Start
 			}
 			return clocks, nil
 		}

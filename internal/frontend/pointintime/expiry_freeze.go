@@ -11,22 +11,22 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// In a hold of expiry, each region's TTL clock stops at a time of its own. Only a snapshot or
-// backup that was cut during the hold has those times.
+// In a freeze of expiry, each region's TTL clock stops at a time of its own. Only a snapshot or
+// backup that was cut during the freeze has those times.
 
 // estimateExpiryTime returns the source's TTL clock at the instant, or zero if each region keeps that of its base.
 func (s *Staging) estimateExpiryTime(ctx context.Context) (int64, error) {
-	if _, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant); isHeld {
+	if _, isFrozen := consumer.FindExpiryFreeze(s.times.ExpiryFreezes, s.times.Instant); isFrozen {
 		return 0, nil
 	}
 	expiryTime := min(s.times.Instant, cmp.Or(s.times.MaxExpiryTime, s.times.Instant))
 	if !s.times.IsLocal { // Another cluster's TTL clocks have not stopped with those of this one.
 		return expiryTime, nil
 	}
-	// A segment that was written without a leader does not show the current hold.
+	// A segment that was written without a leader does not show the current freeze.
 	now, err := consumer.GetClusterTime(ctx, s.cluster, "")
-	hold, _ := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
-	return min(expiryTime, cmp.Or(hold.Start, expiryTime)), err
+	freeze, _ := consumer.FindExpiryFreeze(now.ExpiryFreezes, now.UnixMicroseconds)
+	return min(expiryTime, cmp.Or(freeze.Start, expiryTime)), err
 }
 
 // applyFrozenClocks advances each key range to its frozen TTL clock, or to the instant if its server was still running then.
@@ -46,12 +46,12 @@ func (s *Staging) applyFrozenClocks(ctx context.Context) error {
 // isExpiryUnknown reports whether the clone may have cells that had expired at the instant.
 // isTTLRaised is set if the target retains cells for longer than the source did.
 func (s *Staging) isExpiryUnknown(isTTLRaised bool) bool {
-	_, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
+	_, isFrozen := consumer.FindExpiryFreeze(s.times.ExpiryFreezes, s.times.Instant)
 	if s.hasFrozenClocks {
-		// A base without a recorded hold may be from an earlier one whose clocks were ahead. The target's TTL then expires its cells.
-		return s.hasTTL() && s.times.MayLackHolds && isTTLRaised
+		// A base without a recorded freeze may be from an earlier one whose clocks were ahead. The target's TTL then expires its cells.
+		return s.hasTTL() && s.times.MayLackFreezes && isTTLRaised
 	}
-	return s.hasTTL() && (isHeld || s.times.MayLackHolds)
+	return s.hasTTL() && (isFrozen || s.times.MayLackFreezes)
 }
 
 // acceptUnknownExpiry reports whether the caller accepts cells that may have expired, and notifies it.
@@ -68,21 +68,21 @@ func (s *Staging) checkUnknownExpiry(ctx context.Context, isTTLRaised bool) erro
 		return nil
 	}
 	now, err := consumer.GetClusterTime(ctx, s.cluster, s.Name)
-	if _, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds); err != nil || !isHeld && !isTTLRaised {
+	if _, isFrozen := consumer.FindExpiryFreeze(now.ExpiryFreezes, now.UnixMicroseconds); err != nil || !isFrozen && !isTTLRaised {
 		return err // The target expires every cell that was due at the instant.
 	}
 	key, err := s.findOverdueRow(ctx, s.times.Instant)
 	if key == nil || s.acceptUnknownExpiry() {
 		return err
 	}
-	const remedy = "restore this time with its own TTLs into a cluster that does not hold expiry, or a backup's latest state with --no-ttl --accept-expired-cells"
-	if s.times.MayLackHolds {
-		return fmt.Errorf("%w: the snapshot or backup before that time may be of a release up to 0.4.0, which recorded no hold of expiry, "+
+	const remedy = "restore this time with its own TTLs into a cluster that does not freeze expiry, or a backup's latest state with --no-ttl --accept-expired-cells"
+	if s.times.MayLackFreezes {
+		return fmt.Errorf("%w: the snapshot or backup before that time may be of a release up to 0.4.0, which recorded no freeze of expiry, "+
 			"so it is unknown whether a cell of row %.64q had expired; restore a snapshot or backup itself; or %s", ErrNotCovered, key, remedy)
 	}
-	hold, _ := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
-	return fmt.Errorf("%w: expiry was held at that time, and no snapshot or backup records whether a cell of row %.64q had expired before the hold; "+
-		"choose a time before %s, or after `regiondb clock confirm`; or %s", ErrNotCovered, key, consumer.FormatTime(hold.Start), remedy)
+	freeze, _ := consumer.FindExpiryFreeze(s.times.ExpiryFreezes, s.times.Instant)
+	return fmt.Errorf("%w: expiry was frozen at that time, and no snapshot or backup records whether a cell of row %.64q had expired before the freeze; "+
+		"choose a time before %s, or after `regiondb clock confirm`; or %s", ErrNotCovered, key, consumer.FormatTime(freeze.Start), remedy)
 }
 
 // checkUnrecordedRaise refuses a raise of a TTL at raiseTime whose TTL clock is unknown, if a cell depends on that.
@@ -91,7 +91,7 @@ func (s *Staging) checkUnrecordedRaise(ctx context.Context, raiseTime int64) err
 	if key == nil || s.acceptUnknownExpiry() {
 		return err
 	}
-	return fmt.Errorf("%w: a TTL was raised at %s without a record of whether expiry was held, as by release 0.4.0, so it is unknown whether a cell of row %.64q had expired; "+
+	return fmt.Errorf("%w: a TTL was raised at %s without a record of whether expiry was frozen, as by release 0.4.0, so it is unknown whether a cell of row %.64q had expired; "+
 		"choose a time before that, or from the next snapshot or backup on; or restore a backup's latest state with --no-ttl --accept-expired-cells",
 		ErrNotCovered, consumer.FormatTime(raiseTime), key)
 }

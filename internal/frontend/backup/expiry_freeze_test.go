@@ -28,14 +28,14 @@ func (f fixture) rewriteManifests(rewrite func(*pb.BackupManifest)) {
 	}
 }
 
-// removeRecordedHolds rewrites the backups and segments without the holds, which release 0.4.0 lacks.
+// removeRecordedHolds rewrites the backups and segments without the freezes, which release 0.4.0 lacks.
 func (f fixture) removeRecordedHolds() {
 	f.rewriteManifests(func(manifest *pb.BackupManifest) {
 		for _, part := range manifest.Parts {
-			part.Manifest.HoldTime = 0
+			part.Manifest.FreezeTime = 0
 		}
 	})
-	f.rewriteSegmentHeaders(func(header *segmentHeader) { header.ExpiryHolds, header.Definition = nil, nil })
+	f.rewriteSegmentHeaders(func(header *segmentHeader) { header.ExpiryFreezes, header.Definition = nil, nil })
 }
 
 func TestBackupOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
@@ -90,7 +90,7 @@ func TestBackupThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
 	})
 }
 
-// expireRowsBetweenHolds takes a backup in a hold whose clocks are ahead, and ends in a later hold that contains its date.
+// expireRowsBetweenHolds takes a backup in a freeze whose clocks are ahead, and ends in a later freeze that contains its date.
 func (f fixture) expireRowsBetweenHolds() {
 	f.setSourceTTL(3 * time.Minute)
 	time.Sleep(10 * time.Second)
@@ -111,7 +111,7 @@ func TestBackupOfAnEarlierReleaseThatIsDatedIntoALaterHoldIsRefused(t *testing.T
 		f.expireRowsBetweenHolds()
 		for _, tableName := range []string{"restored", sourceName} {
 			_, err := Restore(f.Context(), f.client, tableName, f.store, RestoreOptions{MayReplaceRows: true})
-			require.ErrorContains(f, err, "may have expired before that hold")
+			require.ErrorContains(f, err, "may have expired before that freeze")
 		}
 		require.Empty(f, f.scanRows(sourceName))
 		require.Len(f, f.restoreRows("restored", RestoreOptions{ShouldRemoveTTL: true}), rowCount)
@@ -125,7 +125,7 @@ func TestReplayOnABackupThatIsDatedIntoALaterHoldIsRefused(t *testing.T) {
 		backups := f.listObjects(completeDirectory)
 		require.Len(f, backups, 2)
 		require.Empty(f, f.restoreRows("exact", RestoreOptions{ShouldRemoveTTL: true}))
-		require.NoError(f, f.store.DeleteObject(f.Context(), backups[1].Name)) // Release 0.5.0 took no backup of the later hold.
+		require.NoError(f, f.store.DeleteObject(f.Context(), backups[1].Name)) // Release 0.5.0 took no backup of the later freeze.
 		for _, options := range []RestoreOptions{{}, {ShouldRemoveTTL: true}} {
 			_, err := Restore(f.Context(), f.client, "restored", f.store, options)
 			require.ErrorIs(f, err, pointintime.ErrNotCovered)
@@ -138,7 +138,7 @@ func TestBackupOfAnEarlierReleaseWithAnOldTTLClockAndNoDueCellIsRestored(t *test
 	runWithRetention(t, 0, func(f fixture) {
 		f.restartCoordinator(time.Hour)
 		require.NoError(f, f.client.CreateTable(f.Context(), client.TableSpec{Name: "new", Families: []client.Family{{Name: "m", TTL: time.Minute}}}))
-		f.putCell(f.client.Table("new"), 1, "m", "written in the hold")
+		f.putCell(f.client.Table("new"), 1, "m", "written in the freeze")
 		_, err := Create(f.Context(), f.client, "new", f.store, Options{})
 		require.NoError(f, err)
 		f.removeRecordedHolds()
@@ -149,19 +149,19 @@ func TestBackupOfAnEarlierReleaseWithAnOldTTLClockAndNoDueCellIsRestored(t *test
 func TestAnotherClusterRemovesTheTTLOfAReplayOnlyIfItsHoldsAreRecorded(t *testing.T) {
 	runWithRetention(t, time.Hour, func(f fixture) {
 		f.setFamily(client.Family{Name: "short", TTL: time.Minute})
-		f.putCell(f.table, 1, "short", "expires after the backup, unless a hold keeps it")
+		f.putCell(f.table, 1, "short", "expires after the backup, unless a freeze keeps it")
 		f.coverPastInstants()
 		time.Sleep(time.Minute)
 		f.coverPastInstants()
 		expected, standby, withoutTTL := f.scanRows(sourceName), startCluster(f.T, f.store), RestoreOptions{ShouldRemoveTTL: true}
 		f.rewriteManifests(func(manifest *pb.BackupManifest) { manifest.ClusterVersion = 0 })
-		standby.requireRestoreFailure("refused", withoutTTL, "recorded no hold")
+		standby.requireRestoreFailure("refused", withoutTTL, "recorded no freeze")
 		require.Equal(f, expected, f.restoreAndPurge(withoutTTL), "its own cluster knows its version at the backup")
 
 		f.rewriteManifests(func(manifest *pb.BackupManifest) { manifest.ClusterVersion = 4 })
 		require.Equal(f, expected, standby.restoreAndPurge(withoutTTL))
 		f.removeRecordedHolds()
-		standby.requireRestoreFailure("refused", withoutTTL, "recorded no hold")
+		standby.requireRestoreFailure("refused", withoutTTL, "recorded no freeze")
 		require.Equal(f, expected, standby.restoreAndPurge(RestoreOptions{}))
 		require.Len(f, standby.restoreAndPurge(RestoreOptions{ShouldRemoveTTL: true, MayKeepExpiredCells: true})[1].Cells, 2)
 	})

@@ -13,15 +13,15 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 )
 
-// holdClockOffset is the lead of cluster time after holdExpiry.
-const holdClockOffset = time.Hour
+// freezeClockOffset is the lead of cluster time after freezeExpiry.
+const freezeClockOffset = time.Hour
 
-// holdExpiry stops the coordinators, calls runDuringOutage, and restarts them with holdClockOffset.
-func (f *fixture) holdExpiry(runDuringOutage func()) {
+// freezeExpiry stops the coordinators, calls runDuringOutage, and restarts them with freezeClockOffset.
+func (f *fixture) freezeExpiry(runDuringOutage func()) {
 	names := []string{"coordinator-1", "coordinator-2", "coordinator-3"}
 	for _, name := range names {
 		f.KillCoordinator(name)
-		f.GetClock(name).SetOffset(holdClockOffset)
+		f.GetClock(name).SetOffset(freezeClockOffset)
 	}
 	runDuringOutage()
 	for _, name := range names {
@@ -56,13 +56,13 @@ func (f *fixture) putExpiringRows() int {
 }
 
 func TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
-	// The servers' TTL clocks stop before the recorded start of the hold, or after it.
+	// The servers' TTL clocks stop before the recorded start of the freeze, or after it.
 	for _, outageDuration := range []time.Duration{0, 2 * time.Minute} {
 		t.Run(outageDuration.String(), func(t *testing.T) {
 			runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 				rowCount := f.putExpiringRows()
-				f.holdExpiry(func() { time.Sleep(outageDuration) })
-				instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+				f.freezeExpiry(func() { time.Sleep(outageDuration) })
+				instant, expected := getInstant().Add(freezeClockOffset), f.scanRows(tableName, client.Range{})
 				require.NotEmpty(t, expected)
 				require.Less(t, len(expected), rowCount)
 				for _, shouldRemoveTTL := range []bool{false, true} {
@@ -78,12 +78,12 @@ func TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
 func TestSnapshotOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 		f.putExpiringRows()
-		f.omitsHoldTime.Store(true)
-		f.holdExpiry(func() {})
+		f.omitsFreezeTime.Store(true)
+		f.freezeExpiry(func() {})
 		require.NoError(t, f.table.CreateSnapshot(t.Context(), "held"))
-		f.omitsHoldTime.Store(false)
+		f.omitsFreezeTime.Store(false)
 		f.recordFinalization()
-		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		instant, expected := getInstant().Add(freezeClockOffset), f.scanRows(tableName, client.Range{})
 		actual, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
 		assert.Equal(t, expected, actual, "the instant")
@@ -104,8 +104,8 @@ func TestInstantInAHoldThatAnEarlierReleaseEndedIsRefusedIfACellWasDue(t *testin
 		f.putRow("unexpired", "v")
 		instantWithoutDueCell, expected := getInstant(), f.scanRows(tableName, client.Range{})
 		f.putExpiringRows()
-		f.holdExpiry(func() {})
-		instant := getInstant().Add(holdClockOffset)
+		f.freezeExpiry(func() {})
+		instant := getInstant().Add(freezeClockOffset)
 		require.NoError(t, f.client.ConfirmTime(t.Context()))
 		// A leader of release 0.4.0 does not store this record.
 		_, err := f.Metastore.Txn(t.Context(), &metastore.Txn{Deletes: []string{"cluster/expiry-holds"}})
@@ -113,7 +113,7 @@ func TestInstantInAHoldThatAnEarlierReleaseEndedIsRefusedIfACellWasDue(t *testin
 		f.recordFinalization()
 		_, err = f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: true})
 		require.ErrorIs(t, err, pointintime.ErrNotCovered)
-		require.ErrorContains(t, err, "recorded no hold of expiry")
+		require.ErrorContains(t, err, "recorded no freeze of expiry")
 
 		actual, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
@@ -142,8 +142,8 @@ func TestRaiseByAnEarlierReleaseIsRefusedIfACellWasDue(t *testing.T) {
 		f.putExpiringRows()
 		require.NoError(t, f.table.CreateSnapshot(t.Context(), "base"))
 		baseTime, baseRowCount := getInstant().UnixMicro(), len(f.scanRows(tableName, client.Range{}))
-		f.holdExpiry(func() {})
-		times := pointintime.ReplayTimes{BaseTime: baseTime, Instant: getInstant().Add(holdClockOffset).UnixMicro(), MayLackHolds: true, IsLocal: true}
+		f.freezeExpiry(func() {})
+		times := pointintime.ReplayTimes{BaseTime: baseTime, Instant: getInstant().Add(freezeClockOffset).UnixMicro(), MayLackFreezes: true, IsLocal: true}
 		require.NoError(t, f.client.ConfirmTime(t.Context()))
 		_, err := f.restoreUnrecordedRaise(times)
 		require.ErrorIs(t, err, pointintime.ErrNotCovered)
@@ -171,7 +171,7 @@ func TestInstantOfAFreezeWithoutABaseIsExactOrRefused(t *testing.T) {
 		beforeExpiry, afterExpiry := time.Now().Add(70*time.Second), time.Now().Add(90*time.Second)
 		time.Sleep(5 * time.Second)
 		f.rejectsNewBases.Store(true)
-		f.holdExpiry(func() { time.Sleep(95 * time.Second) })
+		f.freezeExpiry(func() { time.Sleep(95 * time.Second) })
 		actual, err := f.restoreRows(beforeExpiry, client.RestoreOptions{ShouldRemoveTTL: true})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
@@ -192,8 +192,8 @@ func TestInstantDuringAHoldOutlastsLaterAlterations(t *testing.T) {
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 20 * time.Minute}}}))
 		f.putRow("row1", "v")
-		f.holdExpiry(func() {})
-		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		f.freezeExpiry(func() {})
+		instant, expected := getInstant().Add(freezeClockOffset), f.scanRows(tableName, client.Range{})
 		f.setOwnerAttributes([]string{"a", "b", "c", "d", "e", "f", "g", "h"})
 		actual, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
@@ -208,8 +208,8 @@ func TestInstantBeforeTheFirstBaseOfAFreezeIsRestored(t *testing.T) {
 		// The TTL clocks stop before the recorded start of the freeze, which the restored table must not take.
 		time.Sleep(5 * time.Second)
 		f.rejectsNewBases.Store(true)
-		f.holdExpiry(func() {})
-		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		f.freezeExpiry(func() {})
+		instant, expected := getInstant().Add(freezeClockOffset), f.scanRows(tableName, client.Range{})
 		require.NoError(t, f.table.CreateSnapshot(t.Context(), "later"))
 		actual, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
@@ -217,20 +217,20 @@ func TestInstantBeforeTheFirstBaseOfAFreezeIsRestored(t *testing.T) {
 	})
 }
 
-// expireRowsBetweenHolds cuts the snapshot "held" in a hold whose clocks are ahead, and ends in a later hold that contains its time.
+// expireRowsBetweenHolds cuts the snapshot "held" in a freeze whose clocks are ahead, and ends in a later freeze that contains its time.
 func (f *fixture) expireRowsBetweenHolds() {
 	f.putExpiringRows()
-	f.omitsHoldTime.Store(true)
-	f.holdExpiry(func() {})
+	f.omitsFreezeTime.Store(true)
+	f.freezeExpiry(func() {})
 	require.NoError(f.t, f.table.CreateSnapshot(f.t.Context(), "held"))
-	f.omitsHoldTime.Store(false)
-	f.rejectsNewBases.Store(true) // Releases up to 0.5.0 took none in the later hold.
+	f.omitsFreezeTime.Store(false)
+	f.rejectsNewBases.Store(true) // Releases up to 0.5.0 took none in the later freeze.
 	for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
 		f.GetClock(name).SetOffset(0)
 	}
 	time.Sleep(5 * time.Minute)
 	require.Empty(f.t, f.scanRows(tableName, client.Range{}))
-	f.holdExpiry(func() {})
+	f.freezeExpiry(func() {})
 }
 
 func TestSnapshotOfAnEarlierReleaseThatIsDatedIntoALaterHoldRevivesNoCell(t *testing.T) {
@@ -250,10 +250,10 @@ func TestInstantAfterASnapshotThatIsDatedIntoALaterHoldHasNoExpiredCell(t *testi
 	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
 		f.expireRowsBetweenHolds()
 		f.recordFinalization()
-		instant := getInstant().Add(holdClockOffset)
+		instant := getInstant().Add(freezeClockOffset)
 		_, err := f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: true})
 		require.ErrorIs(t, err, pointintime.ErrNotCovered)
-		require.ErrorContains(t, err, "recorded no hold of expiry")
+		require.ErrorContains(t, err, "recorded no freeze of expiry")
 		rows, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
 		require.Empty(t, rows)
