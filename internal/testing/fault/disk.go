@@ -32,6 +32,11 @@ func (i *Injector) SaveDisk(node string) error {
 // HasSavedDisk reports whether an unused copy of node's disk exists.
 func (i *Injector) HasSavedDisk(node string) bool { return i.disks.saved[node] }
 
+// ListLostServerDisks returns the servers that have lost their disk since MarkRepaired.
+func (i *Injector) ListLostServerDisks() []string {
+	return selectNames(i.cluster.ListServerNames(), func(node string) bool { return i.disks.lost[node] })
+}
+
 // HasCorruption reports whether any file has been corrupted.
 func (i *Injector) HasCorruption() bool { return len(i.disks.corrupt) > 0 }
 

@@ -91,6 +91,7 @@ func (s *scheduler) runEpisode(ctx context.Context, first fault.Kind) error {
 		return err
 	}
 	target, err := s.beginFault(ctx, first)
+	var lostNames []string // It stays empty after a single fault, which never needs an accepted loss.
 	switch choice := s.random.IntN(4); {
 	case err != nil:
 	case first.IsScenario || choice == 2:
@@ -101,6 +102,7 @@ func (s *scheduler) runEpisode(ctx context.Context, first fault.Kind) error {
 		for range 1 + choice {
 			err = errors.Join(err, s.beginFurtherFault(ctx))
 		}
+		lostNames = s.injector.ListLostServerDisks()
 	}
 	if err != nil {
 		return err
@@ -111,6 +113,7 @@ func (s *scheduler) runEpisode(ctx context.Context, first fault.Kind) error {
 	if err := s.injector.EndFaults(ctx); err != nil {
 		return err
 	}
+	go s.acceptLossOfDisks(ctx, lostNames)
 	if err := fault.CheckAvailable(ctx, s.load, "after the fault "+first.Name); err != nil {
 		return err
 	}

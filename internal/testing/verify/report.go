@@ -49,7 +49,7 @@ func buildReport(recorded *history.History, result checker.Result, options Optio
 		report.OperationCounts[recorded.Operations[index].Kind]++
 		report.OutcomeCounts[recorded.Operations[index].Outcome]++
 	}
-	faultKinds := slices.Concat(fault.ListKindNames(), load.RegionActions, []string{eventUpgrade, eventRollback, eventFinalize, eventSecondFault})
+	faultKinds := slices.Concat(fault.ListKindNames(), load.RegionActions, []string{eventUpgrade, eventRollback, eventFinalize, eventSecondFault, load.EventAcceptLoss})
 	for _, event := range recorded.Events {
 		if slices.Contains(faultKinds, event.Kind) {
 			report.FaultCounts[event.Kind]++

@@ -113,7 +113,7 @@ func (c *changeChecker) readChanges(ctx context.Context, options client.ChangeOp
 	for batch, err := range c.table.ReadChanges(ctx, c.model.cursor, options) {
 		lag := c.load.clusterClock.getTime().Sub(time.UnixMicro(c.model.cursor.GetWatermark()))
 		switch {
-		case errors.Is(err, client.ErrChangesExpired) && lag > c.retention-c.getClockError():
+		case errors.Is(err, client.ErrChangesExpired) && lag > c.retention-c.getClockError(), c.isAcceptedDiscontinuity(err):
 			c.model = nil
 			return false, nil
 		case err != nil || mayStop && c.random.IntN(8) == 0:
@@ -180,7 +180,7 @@ func (c *changeChecker) checkRestore(ctx context.Context) error {
 		keys = newWorker(c.load, c.load.tableSession, c.random).drawRange(maxScannedKeyCount)
 	}
 	staging, err := pointintime.Stage(ctx, c.load.administrator, c.load.options.Table, encodeRange(keys), time.UnixMicro(instant))
-	if c.isValidRefusal(err) {
+	if c.isValidRefusal(err) || c.isAcceptedDiscontinuity(err) {
 		c.load.RecordEvent(eventFailedAction, eventRestoreAt+": "+err.Error())
 		return nil
 	} else if err != nil {
@@ -196,6 +196,10 @@ func (c *changeChecker) checkRestore(ctx context.Context) error {
 		c.load.RecordEvent(eventRestoreAt, "")
 	}
 	return errors.Join(err, staging.Discard(ctx))
+}
+
+func (c *changeChecker) isAcceptedDiscontinuity(err error) bool {
+	return errors.Is(err, client.ErrDiscontinuity) && c.load.hasAcceptedLoss.Load()
 }
 
 // isValidRefusal accepts the refusal of an instant that is inside a change of families or a clock

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,6 +84,8 @@ type Load struct {
 	regionActionCtx     context.Context
 	cancelRegionActions context.CancelFunc
 	regionActions       sync.WaitGroup
+	// hasAcceptedLoss is set before the first declaration of AcceptDataLoss.
+	hasAcceptedLoss atomic.Bool
 }
 
 // Start creates and fills the table, and starts the workers, the probes and the
@@ -244,6 +247,18 @@ func (l *Load) createTable(ctx context.Context) (uint64, error) {
 
 // RecordEvent notes a fault, or its end, in the history.
 func (l *Load) RecordEvent(kind, detail string) { l.recorder.recordEvent(kind, detail) }
+
+// EventAcceptLoss is the event of AcceptDataLoss.
+const EventAcceptLoss = "accept_data_loss"
+
+// AcceptDataLoss declares the disks of names gone. A change feed may then end with a discontinuity.
+func (l *Load) AcceptDataLoss(ctx context.Context, names []string) {
+	l.RecordEvent(EventAcceptLoss, strings.Join(names, ","))
+	l.hasAcceptedLoss.Store(true)
+	if _, err := l.administrator.DeclareGone(ctx, client.Declaration{Names: names, AcceptDataLoss: true}); err != nil {
+		l.RecordEvent(eventFailedAction, EventAcceptLoss+": "+err.Error())
+	}
+}
 
 // RecordFailure has the checker judge the error of a call outside the load's rows.
 func (l *Load) RecordFailure(caller string, err error) {
