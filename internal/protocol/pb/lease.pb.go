@@ -711,7 +711,7 @@ func (x *SuspicionReport) GetVersion() uint64 {
 	return 0
 }
 
-// ProcessIdentity answers a probe by a coordinator of release 0.3.0.
+// ProcessIdentity answers a coordinator's probe.
 type ProcessIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ProcessId     uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
@@ -764,10 +764,8 @@ type SlotClaim struct {
 	MachineId   string                 `protobuf:"bytes,3,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	// Set while grants by a process on another machine may be unexpired.
 	IsReplacement bool `protobuf:"varint,4,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
-	// Set by release 0.3.0 before the slot first granted the longer leases of a large cluster.
-	HasScaledLeases bool `protobuf:"varint,5,opt,name=has_scaled_leases,json=hasScaledLeases,proto3" json:"has_scaled_leases,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlotClaim) Reset() {
@@ -828,13 +826,6 @@ func (x *SlotClaim) GetIsReplacement() bool {
 	return false
 }
 
-func (x *SlotClaim) GetHasScaledLeases() bool {
-	if x != nil {
-		return x.HasScaledLeases
-	}
-	return false
-}
-
 var File_regiondb_v1_lease_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_lease_proto_rawDesc = "" +
@@ -889,15 +880,14 @@ const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x06R\aversionJ\x04\b\x04\x10\x05\"0\n" +
 	"\x0fProcessIdentity\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x01 \x01(\x06R\tprocessId\"\xbf\x01\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\"\x99\x01\n" +
 	"\tSlotClaim\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x03 \x01(\tR\tmachineId\x12%\n" +
-	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\x12*\n" +
-	"\x11has_scaled_leases\x18\x05 \x01(\bR\x0fhasScaledLeasesB6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacementJ\x04\b\x05\x10\x06B6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
 
 var (
 	file_regiondb_v1_lease_proto_rawDescOnce sync.Once
