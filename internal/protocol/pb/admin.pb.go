@@ -1140,6 +1140,7 @@ type CreateTable struct {
 	SplitKeys                   [][]byte               `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	Attributes                  map[string][]byte      `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	ChangeRetentionMicroseconds int64                  `protobuf:"varint,4,opt,name=change_retention_microseconds,json=changeRetentionMicroseconds,proto3" json:"change_retention_microseconds,omitempty"`
+	ErasureDeadlineMicroseconds int64                  `protobuf:"varint,5,opt,name=erasure_deadline_microseconds,json=erasureDeadlineMicroseconds,proto3" json:"erasure_deadline_microseconds,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
 }
@@ -1202,6 +1203,13 @@ func (x *CreateTable) GetChangeRetentionMicroseconds() int64 {
 	return 0
 }
 
+func (x *CreateTable) GetErasureDeadlineMicroseconds() int64 {
+	if x != nil {
+		return x.ErasureDeadlineMicroseconds
+	}
+	return 0
+}
+
 type AlterTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Families to add, or whose limits to replace.
@@ -1221,9 +1229,10 @@ type AlterTable struct {
 	// A precondition.
 	ExpectedDefinition *TableDefinition `protobuf:"bytes,9,opt,name=expected_definition,json=expectedDefinition,proto3" json:"expected_definition,omitempty"`
 	// Raises Follower.source_clock, and needs writer_token.
-	MinSourceClock int64 `protobuf:"varint,10,opt,name=min_source_clock,json=minSourceClock,proto3" json:"min_source_clock,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MinSourceClock              int64  `protobuf:"varint,10,opt,name=min_source_clock,json=minSourceClock,proto3" json:"min_source_clock,omitempty"`
+	ErasureDeadlineMicroseconds *int64 `protobuf:"varint,11,opt,name=erasure_deadline_microseconds,json=erasureDeadlineMicroseconds,proto3,oneof" json:"erasure_deadline_microseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *AlterTable) Reset() {
@@ -1322,6 +1331,13 @@ func (x *AlterTable) GetExpectedDefinition() *TableDefinition {
 func (x *AlterTable) GetMinSourceClock() int64 {
 	if x != nil {
 		return x.MinSourceClock
+	}
+	return 0
+}
+
+func (x *AlterTable) GetErasureDeadlineMicroseconds() int64 {
+	if x != nil && x.ErasureDeadlineMicroseconds != nil {
+		return *x.ErasureDeadlineMicroseconds
 	}
 	return 0
 }
@@ -3132,7 +3148,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
 	"\rRangeDeletion\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xaa\x02\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xee\x02\n" +
 	"\vCreateTable\x12/\n" +
 	"\bfamilies\x18\x01 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12\x1d\n" +
 	"\n" +
@@ -3140,10 +3156,11 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x03 \x03(\v2(.regiondb.v1.CreateTable.AttributesEntryR\n" +
 	"attributes\x12B\n" +
-	"\x1dchange_retention_microseconds\x18\x04 \x01(\x03R\x1bchangeRetentionMicroseconds\x1a=\n" +
+	"\x1dchange_retention_microseconds\x18\x04 \x01(\x03R\x1bchangeRetentionMicroseconds\x12B\n" +
+	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9e\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x89\a\n" +
 	"\n" +
 	"AlterTable\x126\n" +
 	"\fset_families\x18\x01 \x03(\v2\x13.regiondb.v1.FamilyR\vsetFamilies\x12#\n" +
@@ -3156,7 +3173,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x10new_writer_token\x18\b \x01(\x06H\x01R\x0enewWriterToken\x88\x01\x01\x12M\n" +
 	"\x13expected_definition\x18\t \x01(\v2\x1c.regiondb.v1.TableDefinitionR\x12expectedDefinition\x12(\n" +
 	"\x10min_source_clock\x18\n" +
-	" \x01(\x03R\x0eminSourceClock\x1a@\n" +
+	" \x01(\x03R\x0eminSourceClock\x12G\n" +
+	"\x1derasure_deadline_microseconds\x18\v \x01(\x03H\x02R\x1berasureDeadlineMicroseconds\x88\x01\x01\x1a@\n" +
 	"\x12SetAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aC\n" +
@@ -3164,7 +3182,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B \n" +
 	"\x1e_change_retention_microsecondsB\x13\n" +
-	"\x11_new_writer_token\"\xe0\x01\n" +
+	"\x11_new_writer_tokenB \n" +
+	"\x1e_erasure_deadline_microseconds\"\xe0\x01\n" +
 	"\x0fTableDefinition\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12%\n" +
 	"\x0eschema_version\x18\x02 \x01(\x04R\rschemaVersion\x12L\n" +

@@ -731,9 +731,11 @@ type RegionReport struct {
 	// The file bytes that a requested compaction has yet to rewrite.
 	MarkedBytes uint64 `protobuf:"varint,12,opt,name=marked_bytes,json=markedBytes,proto3" json:"marked_bytes,omitempty"`
 	// Absent unless one is running.
-	Compaction    *CompactionReport `protobuf:"bytes,13,opt,name=compaction,proto3" json:"compaction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Compaction *CompactionReport `protobuf:"bytes,13,opt,name=compaction,proto3" json:"compaction,omitempty"`
+	// The file bytes outside the largest time window, which no compaction of that window reads.
+	OtherWindowBytes uint64 `protobuf:"varint,14,opt,name=other_window_bytes,json=otherWindowBytes,proto3" json:"other_window_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegionReport) Reset() {
@@ -855,6 +857,13 @@ func (x *RegionReport) GetCompaction() *CompactionReport {
 		return x.Compaction
 	}
 	return nil
+}
+
+func (x *RegionReport) GetOtherWindowBytes() uint64 {
+	if x != nil {
+		return x.OtherWindowBytes
+	}
+	return 0
 }
 
 // ServerReportRequest selects the regions of a report.
@@ -1696,7 +1705,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\rmin_timestamp\x18\x01 \x01(\x03R\fminTimestamp\x12&\n" +
 	"\x0fmin_expiry_time\x18\x02 \x01(\x03R\rminExpiryTime\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\x8a\x04\n" +
+	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\xb8\x04\n" +
 	"\fRegionReport\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1717,7 +1726,8 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\fmarked_bytes\x18\f \x01(\x04R\vmarkedBytes\x12=\n" +
 	"\n" +
 	"compaction\x18\r \x01(\v2\x1d.regiondb.v1.CompactionReportR\n" +
-	"compaction\"\xa8\x01\n" +
+	"compaction\x12,\n" +
+	"\x12other_window_bytes\x18\x0e \x01(\x04R\x10otherWindowBytes\"\xa8\x01\n" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +

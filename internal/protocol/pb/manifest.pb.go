@@ -611,6 +611,8 @@ type FileReference struct {
 	PrecedesSchemaChange bool `protobuf:"varint,4,opt,name=precedes_schema_change,json=precedesSchemaChange,proto3" json:"precedes_schema_change,omitempty"`
 	// Highest issue time of the request ids in the side block; zero for none.
 	NewestRequestTime int64 `protobuf:"varint,5,opt,name=newest_request_time,json=newestRequestTime,proto3" json:"newest_request_time,omitempty"`
+	// The last TTL clock at which a cell of the file exists; zero if one never expires, and below cluster version 4.
+	LastExpiryTimestamp int64 `protobuf:"varint,18,opt,name=last_expiry_timestamp,json=lastExpiryTimestamp,proto3" json:"last_expiry_timestamp,omitempty"`
 	// Bytes of the file inside the bounds.
 	ReferencedBytes uint64 `protobuf:"varint,6,opt,name=referenced_bytes,json=referencedBytes,proto3" json:"referenced_bytes,omitempty"`
 	// Bytes of older files that this file's tombstones hide.
@@ -633,6 +635,13 @@ type FileReference struct {
 	InheritedResultTime int64 `protobuf:"varint,15,opt,name=inherited_result_time,json=inheritedResultTime,proto3" json:"inherited_result_time,omitempty"`
 	// With is_marked_for_compaction: that compaction also erases the cells and keys in results.
 	IsMarkedForErasure bool `protobuf:"varint,16,opt,name=is_marked_for_erasure,json=isMarkedForErasure,proto3" json:"is_marked_for_erasure,omitempty"`
+	// The newest cell timestamp, or the time of the flush or ingestion if that is earlier. It selects
+	// the file's time window. It is zero without cells, and below cluster version 4.
+	WindowTimestamp int64 `protobuf:"varint,17,opt,name=window_timestamp,json=windowTimestamp,proto3" json:"window_timestamp,omitempty"`
+	// A purge has begun, and has yet to apply the deletions of newer files to this one.
+	AwaitsPurge bool `protobuf:"varint,19,opt,name=awaits_purge,json=awaitsPurge,proto3" json:"awaits_purge,omitempty"`
+	// Bytes of this file whose rows an older file has too.
+	OverlapBytes uint64 `protobuf:"varint,22,opt,name=overlap_bytes,json=overlapBytes,proto3" json:"overlap_bytes,omitempty"`
 	// Only a change file has these: the times of its first and last change.
 	FirstChangeTime int64 `protobuf:"varint,20,opt,name=first_change_time,json=firstChangeTime,proto3" json:"first_change_time,omitempty"`
 	LastChangeTime  int64 `protobuf:"varint,21,opt,name=last_change_time,json=lastChangeTime,proto3" json:"last_change_time,omitempty"`
@@ -701,6 +710,13 @@ func (x *FileReference) GetPrecedesSchemaChange() bool {
 func (x *FileReference) GetNewestRequestTime() int64 {
 	if x != nil {
 		return x.NewestRequestTime
+	}
+	return 0
+}
+
+func (x *FileReference) GetLastExpiryTimestamp() int64 {
+	if x != nil {
+		return x.LastExpiryTimestamp
 	}
 	return 0
 }
@@ -782,6 +798,27 @@ func (x *FileReference) GetIsMarkedForErasure() bool {
 	return false
 }
 
+func (x *FileReference) GetWindowTimestamp() int64 {
+	if x != nil {
+		return x.WindowTimestamp
+	}
+	return 0
+}
+
+func (x *FileReference) GetAwaitsPurge() bool {
+	if x != nil {
+		return x.AwaitsPurge
+	}
+	return false
+}
+
+func (x *FileReference) GetOverlapBytes() uint64 {
+	if x != nil {
+		return x.OverlapBytes
+	}
+	return 0
+}
+
 func (x *FileReference) GetFirstChangeTime() int64 {
 	if x != nil {
 		return x.FirstChangeTime
@@ -856,13 +893,14 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\"j\n" +
 	"\fSchemaChange\x12<\n" +
 	"\x0fprevious_schema\x18\x01 \x01(\v2\x13.regiondb.v1.SchemaR\x0epreviousSchema\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x9d\x06\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xc4\a\n" +
 	"\rFileReference\x12+\n" +
 	"\x04file\x18\x01 \x01(\v2\x17.regiondb.v1.StoredFileR\x04file\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x124\n" +
 	"\x16precedes_schema_change\x18\x04 \x01(\bR\x14precedesSchemaChange\x12.\n" +
-	"\x13newest_request_time\x18\x05 \x01(\x03R\x11newestRequestTime\x12)\n" +
+	"\x13newest_request_time\x18\x05 \x01(\x03R\x11newestRequestTime\x122\n" +
+	"\x15last_expiry_timestamp\x18\x12 \x01(\x03R\x13lastExpiryTimestamp\x12)\n" +
 	"\x10referenced_bytes\x18\x06 \x01(\x04R\x0freferencedBytes\x12!\n" +
 	"\fhidden_bytes\x18\a \x01(\x04R\vhiddenBytes\x12)\n" +
 	"\x10expiry_timestamp\x18\b \x01(\x03R\x0fexpiryTimestamp\x12#\n" +
@@ -874,7 +912,10 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x0fwrite_timestamp\x18\r \x01(\x03R\x0ewriteTimestamp\x12+\n" +
 	"\x12has_no_result_data\x18\x0e \x01(\bR\x0fhasNoResultData\x122\n" +
 	"\x15inherited_result_time\x18\x0f \x01(\x03R\x13inheritedResultTime\x121\n" +
-	"\x15is_marked_for_erasure\x18\x10 \x01(\bR\x12isMarkedForErasure\x12*\n" +
+	"\x15is_marked_for_erasure\x18\x10 \x01(\bR\x12isMarkedForErasure\x12)\n" +
+	"\x10window_timestamp\x18\x11 \x01(\x03R\x0fwindowTimestamp\x12!\n" +
+	"\fawaits_purge\x18\x13 \x01(\bR\vawaitsPurge\x12#\n" +
+	"\roverlap_bytes\x18\x16 \x01(\x04R\foverlapBytes\x12*\n" +
 	"\x11first_change_time\x18\x14 \x01(\x03R\x0ffirstChangeTime\x12(\n" +
 	"\x10last_change_time\x18\x15 \x01(\x03R\x0elastChangeTimeB6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
 

@@ -532,8 +532,10 @@ type Schema struct {
 	ChangeRetentionMicroseconds int64 `protobuf:"varint,3,opt,name=change_retention_microseconds,json=changeRetentionMicroseconds,proto3" json:"change_retention_microseconds,omitempty"`
 	// Set only in an entry of a change log: the TTL clock up to which the region applied the previous schema.
 	PreviousExpiryTime int64 `protobuf:"varint,4,opt,name=previous_expiry_time,json=previousExpiryTime,proto3" json:"previous_expiry_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How long deleted and expired data may stay on a disk; zero for a week. It needs cluster version 4.
+	ErasureDeadlineMicroseconds int64 `protobuf:"varint,5,opt,name=erasure_deadline_microseconds,json=erasureDeadlineMicroseconds,proto3" json:"erasure_deadline_microseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -590,6 +592,13 @@ func (x *Schema) GetChangeRetentionMicroseconds() int64 {
 func (x *Schema) GetPreviousExpiryTime() int64 {
 	if x != nil {
 		return x.PreviousExpiryTime
+	}
+	return 0
+}
+
+func (x *Schema) GetErasureDeadlineMicroseconds() int64 {
+	if x != nil {
+		return x.ErasureDeadlineMicroseconds
 	}
 	return 0
 }
@@ -1900,12 +1909,13 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\fmin_versions\x18\x04 \x01(\rR\vminVersions\x127\n" +
 	"\n" +
 	"aggregator\x18\x05 \x01(\x0e2\x17.regiondb.v1.AggregatorR\n" +
-	"aggregator\"\xc9\x01\n" +
+	"aggregator\"\x8d\x02\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
 	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
-	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xf4\x06\n" +
+	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\x12B\n" +
+	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\"\xf4\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
