@@ -40,8 +40,12 @@ type Block struct {
 	Keys
 	// MinTimestamp and MaxTimestamp bound the timestamps of all cells. They are 0 without cells.
 	MinTimestamp, MaxTimestamp int64
+	// DeltaBytes is the sum of the GetSize of the rows.
+	DeltaBytes int
 	// Columns are in ascending order.
 	Columns []Column
+	// Generation increases with each Reset, for callers that keep decoded vectors.
+	Generation uint64
 
 	states     packedVector
 	timestamps vector
@@ -69,6 +73,7 @@ func (b *Block) Reset(data []byte) error {
 	b.Keys.readHeader(&input, MaxRowCount)
 	b.MinTimestamp, b.ticks = int64(input.readUvarint()), b.ticks[:0]
 	b.MaxTimestamp = b.MinTimestamp + int64(input.readUvarint())
+	b.DeltaBytes, b.Generation = input.readCount(1, b.count*MaxDeltaBytes), b.Generation+1
 	b.states.readHeader(&input, b.count, plainVectorFlags)
 	b.timestamps.readHeader(&input, b.count, 0)
 	b.opaqueRows.readHeader(&input, b.count, &zeroVector, plainVectorFlags)
@@ -98,6 +103,36 @@ func (b *Block) Reset(data []byte) error {
 
 // GetEncoding returns the bytes given to Reset.
 func (b *Block) GetEncoding() []byte { return b.data }
+
+// GetStringBytes returns how much of the encoding is bytes that no vector replaces.
+func (b *Block) GetStringBytes() int {
+	byteCount := b.middles.stringBytes + b.tails.stringBytes + b.opaqueRows.stringBytes
+	for index := range b.Columns {
+		byteCount += b.Columns[index].stringBytes
+	}
+	return int(byteCount)
+}
+
+// CountTombstones returns the number of rows that have a column tombstone or no cell, and whether any row has a cell.
+func (b *Block) CountTombstones() (rowCount int, hasCells bool) {
+	if b.HasUniformState() && IsPlainState(b.GetState(0)) {
+		return 0, true
+	}
+	var states [MaxRowCount]int64
+	b.DecodeStates(0, states[:b.count])
+	for index, state := range states[:b.count] {
+		hasRowCells, hasTombstones := IsPlainState(state), false
+		if state&StateOpaque != 0 {
+			_, tombstones, data := b.getOpaqueRow(index)
+			hasRowCells, hasTombstones = len(data) > 0, len(tombstones) > 0
+		}
+		if hasTombstones || !hasRowCells {
+			rowCount++
+		}
+		hasCells = hasCells || hasRowCells
+	}
+	return rowCount, hasCells
+}
 
 // FindColumn returns the column with that name, or nil.
 func (b *Block) FindColumn(name row.Column) *Column {

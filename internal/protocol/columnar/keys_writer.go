@@ -11,6 +11,8 @@ type KeyWriter struct {
 	runs     []Run
 	prefixes []span
 	content  []byte
+	// seriesStart is the index of the first key with the prefix of the last one.
+	seriesStart int
 	// origin and unit are set by writeKeys.
 	origin, unit uint64
 
@@ -75,8 +77,25 @@ func (w *KeyWriter) Add(key []byte) {
 		added.Step = last.Step
 	}
 	start := len(w.content)
-	w.content = append(w.content, key[:len(key)-added.Format.GetLength()]...)
+	w.content, w.seriesStart = append(w.content, key[:len(key)-added.Format.GetLength()]...), count
 	w.runs, w.prefixes = append(w.runs, added), append(w.prefixes, span{uint32(start), uint32(len(w.content))})
+}
+
+// AddRuns is Add for each of keys, in a time that follows the number of runs.
+func (w *KeyWriter) AddRuns(keys *Keys) {
+	var key []byte
+	for runIndex := range keys.runCount {
+		run := keys.GetRun(runIndex)
+		key = keys.AppendPrefix(key[:0], runIndex)
+		for index, prefixBytes := run.Start, len(key); index < run.End; index++ {
+			key = run.Format.AppendSuffix(key[:prefixBytes], run.GetSuffix(index))
+			w.Add(key)
+			if last := &w.runs[len(w.runs)-1]; last.Format == run.Format && last.Step == run.Step {
+				last.End += run.End - index - 1
+				break
+			}
+		}
+	}
 }
 
 // Finish appends the encoding of at least one key, for Keys.Reset, and discards the keys.

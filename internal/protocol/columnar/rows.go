@@ -62,8 +62,7 @@ func (b *Block) getOpaqueRow(index int) (layout, tombstones, data []byte) {
 	return stored.ReadBytes(), stored.ReadBytes(), stored.ReadBytes()
 }
 
-// DecodeDelta sets delta to the row at index. Its bytes are in the block, or appended to
-// buffer, which is returned.
+// DecodeDelta sets delta to the row at index. Its bytes are appended to buffer, which is returned.
 func (b *Block) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
 	keyStart := len(buffer)
 	buffer = b.AppendKey(buffer, index)
@@ -72,7 +71,10 @@ func (b *Block) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
 	delta.MinTimestamp = b.timestamps.getElement(b.data, index, tick)
 	switch {
 	case state&StateOpaque != 0:
-		delta.Layout, delta.Tombstones, delta.Data = b.getOpaqueRow(index)
+		layout, tombstones, data := b.getOpaqueRow(index)
+		buffer = append(append(append(buffer, data...), layout...), tombstones...)
+		fields := row.NewDecoder(buffer[dataStart:])
+		delta.Data, delta.Layout, delta.Tombstones = fields.ReadFixed(uint64(len(data))), fields.ReadFixed(uint64(len(layout))), fields.ReadFixed(uint64(len(tombstones)))
 	case state&StateEmpty != 0:
 		delta.Layout, delta.Data, delta.MinTimestamp = nil, nil, 0
 	default:

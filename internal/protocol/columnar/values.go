@@ -45,7 +45,7 @@ func (v *values) readHeader(input *sectionReader, count int, previousCodes *pack
 	} else {
 		v.numbers.packedVector = zeroVector
 	}
-	v.stringCount = 0
+	v.stringCount, v.stringBytes = 0, 0
 	if flags&hasStrings != 0 {
 		v.stringCount, v.stringBytes = uint32(input.readCount(1, count)), uint32(input.readCount(0, len(input.data)))
 		v.stringEnds.readHeader(input, int(v.stringCount), plainVectorFlags)

@@ -47,10 +47,13 @@ func (w *Writer) GetRowCount() int { return len(w.states) }
 // GetDeltaBytes returns the sum of their GetSize.
 func (w *Writer) GetDeltaBytes() int { return w.deltaBytes }
 
-// HasSamePrefix reports whether key differs from the previous key only in its suffix.
-func (w *Writer) HasSamePrefix(key []byte) bool {
-	_, hasPrefix := w.keys.cutPrefix(key)
-	return hasPrefix
+// EndsLongSeries reports whether most rows have the prefix of the previous key, and nextKey has another.
+func (w *Writer) EndsLongSeries(nextKey []byte) bool {
+	if 2*w.keys.seriesStart >= len(w.states) {
+		return false
+	}
+	_, hasPrefix := w.keys.cutPrefix(nextKey)
+	return !hasPrefix
 }
 
 // Add copies a delta to a block of fewer than MaxRowCount rows. Its key must be above the
@@ -195,6 +198,7 @@ func (w *Writer) Finish(buffer []byte) []byte {
 	}
 	output.writeUvarint(uint64(w.minTimestamp))
 	output.writeUvarint(uint64(w.maxTimestamp - w.minTimestamp))
+	output.writeUvarint(uint64(w.deltaBytes))
 	output.writeVector(w.states)
 	output.writeModel(w.timestamps, ticks, true)
 	if len(w.opaqueRows) == 0 {

@@ -42,9 +42,9 @@ func (g *generator) drawKey() string {
 	case 3:
 		return prefix + "#" + strings.Repeat("\x00", g.IntN(20))
 	case 4, 5, 6, 7:
-		return fmt.Sprintf("%s#%03d", prefix, g.IntN(4*g.fileIndex+1))
+		return fmt.Sprintf("%s#%04d", prefix, g.IntN(4*g.fileIndex+1))
 	default:
-		return fmt.Sprintf("%s#%03d", prefix, 4*g.fileIndex+g.IntN(6))
+		return fmt.Sprintf("%s#%04d", prefix, 4*g.fileIndex+g.IntN(6))
 	}
 }
 

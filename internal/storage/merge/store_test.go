@@ -57,6 +57,7 @@ func (s *store) deleteRange(keys row.Range) {
 func (s *store) writeFile(write func(*sstable.Writer)) merge.Source {
 	file := &sstabletest.File{}
 	writer := sstable.NewWriter(file, s.blockBytes)
+	writer.SelectsCodecAtRandom = true
 	write(writer)
 	_, err := writer.Finish()
 	require.NoError(s.t, err)

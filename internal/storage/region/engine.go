@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
@@ -41,6 +42,8 @@ type Config struct {
 	IsServerDown func(serverID uint64) bool
 	// WaitForMetastore, unless nil, returns nil when the store of manifests has answered a linearizable read.
 	WaitForMetastore func(context.Context) error
+	// GetClusterVersion returns the version that selects the format of new files. Nil selects the latest.
+	GetClusterVersion func() clusterversion.Version
 	// PreloadsFiles replaces the page cache, for Files that bypass it.
 	PreloadsFiles bool
 	// FlushBytes is the memtable size that triggers a flush, and BlockBytes the

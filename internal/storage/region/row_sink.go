@@ -89,6 +89,9 @@ func (j *job) newRowSink(schema *pb.Schema, account *atomic.Int64, bufferBytes i
 		memory: jobMemory{engine: j.engine, bufferAccount: account}, bufferBytes: bufferBytes,
 	}
 	sink.Writer = sstable.NewWriter(&sink.output, j.engine.config.BlockBytes)
+	if j.engine.isBelowVersion4() {
+		sink.UseVersion3()
+	}
 	sink.OnFilterProgress = sink.paceBytes
 	return sink
 }

@@ -12,7 +12,8 @@ import (
 
 func TestStandbyLoadsTheIndexOfALargeFileOnlyAfterItsPromotion(t *testing.T) {
 	const rowCount = 140_000
-	runWithStandby(t, region.Config{}, func(h *harness) {
+	// With a block for each row, even regular keys have a large index.
+	runWithStandby(t, region.Config{BlockBytes: 1}, func(h *harness) {
 		ingestion := h.beginIngestion(rowCount, setCell("q", "v"))
 		require.NoError(h.t, ingestion.Commit(newRequestID(startTime, 1), nil))
 		ingestion.Release()

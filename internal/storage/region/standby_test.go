@@ -225,7 +225,7 @@ func TestStandbysStayWithinTheirBudget(t *testing.T) {
 
 func TestPromotedStandbyReadsHotRowsWithoutIO(t *testing.T) {
 	runWithStandby(t, region.Config{BlockBytes: 512}, func(h *harness) {
-		h.putRows(0, 1000, "value")
+		h.putRows(0, 3000, "value")
 		h.flushRegion()
 		h.BuildUpdate(h.region) // Takes the sampled keys of the writes.
 		for range 200 {
@@ -237,6 +237,6 @@ func TestPromotedStandbyReadsHotRowsWithoutIO(t *testing.T) {
 		view := h.region.AcquireView()
 		defer view.Release()
 		require.NoError(h.t, view.Get([]byte(formatKey(500)), nil, &row.PageBuilder{}, false))
-		require.ErrorIs(h.t, view.Get([]byte(formatKey(900)), nil, &row.PageBuilder{}, false), region.ErrWouldBlock)
+		require.ErrorIs(h.t, view.Get([]byte(formatKey(2900)), nil, &row.PageBuilder{}, false), region.ErrWouldBlock)
 	})
 }

@@ -25,7 +25,7 @@ const (
 	blockEntryBytes  = 5
 )
 
-// block is a view of a data block. The entries' attributes are in arrays at the
+// block is a view of a row block. The entries' attributes are in arrays at the
 // front, and their records follow back to back in the encoding of a page, so
 // that a run of rows is copied with one memmove.
 type block struct {
@@ -104,7 +104,7 @@ func (b *block) findLowerBound(key []byte) int {
 	return low
 }
 
-// blockBuilder accumulates one data block.
+// blockBuilder accumulates one row block.
 type blockBuilder struct {
 	minTimestamp                 int64
 	hashes, flags, layoutIndexes []byte
@@ -116,20 +116,25 @@ func (b *blockBuilder) getSize() int {
 	return len(b.layouts) + len(b.entries) + blockEntryBytes*len(b.hashes)
 }
 
-func (b *blockBuilder) addDelta(delta *row.Delta, hash uint64) {
-	if len(b.hashes) == 0 {
-		b.minTimestamp = math.MaxInt64
-	}
+func getEntryFlags(delta *row.Delta) byte {
 	flags := byte(delta.Flags)
 	if len(delta.Data) == 0 {
 		flags |= merge.EntryHasNoCells
-	} else {
-		b.minTimestamp = min(b.minTimestamp, delta.MinTimestamp)
 	}
 	if len(delta.Tombstones) > 0 {
 		flags |= merge.EntryHasTombstones
 	}
-	b.hashes, b.flags = append(b.hashes, byte(hash)), append(b.flags, flags)
+	return flags
+}
+
+func (b *blockBuilder) addDelta(delta *row.Delta, hash uint64) {
+	if len(b.hashes) == 0 {
+		b.minTimestamp = math.MaxInt64
+	}
+	if len(delta.Data) > 0 {
+		b.minTimestamp = min(b.minTimestamp, delta.MinTimestamp)
+	}
+	b.hashes, b.flags = append(b.hashes, byte(hash)), append(b.flags, getEntryFlags(delta))
 	b.layoutIndexes = append(b.layoutIndexes, b.internLayout(delta.Layout))
 	b.entryStarts = append(b.entryStarts, len(b.entries))
 	b.entries = append(delta.AppendRecord(b.entries), delta.Tombstones...)

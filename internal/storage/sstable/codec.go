@@ -12,10 +12,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 )
 
-// A codec is a set of these flags. Version 1 has no codecTransposed.
+// A codec is a set of these flags. Version 1 has no codecTransposed. codecColumnar, of
+// version 4, is never combined with another.
 const (
 	codecS2 = 1 << iota
 	codecTransposed
+	codecColumnar
 )
 
 const (

@@ -1,13 +1,65 @@
 package sstable
 
 import (
+	"fmt"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
-// The cache holds a data block as stored, which is up to five times smaller than its payload.
-// It also holds the payload, as a blockcache.Derived block, from the second time that it
-// supplies the stored block: keeping a payload costs more than decoding it twice. See journal/block-cache.md.
+// The cache holds a data block as stored. A columnar block is read in that form. A row block is up
+// to five times smaller than its payload, which the cache holds too, as a blockcache.Derived block, from
+// the second time that it supplies the stored block: keeping a payload costs more than decoding it
+// twice. See journal/block-cache.md.
+
+// dataBlock is a view of a row block or, if isColumnar is set, of a columnar one.
+type dataBlock struct {
+	isColumnar bool
+	rows       block
+	columns    columnar.Block
+}
+
+var dataBlockPool = sync.Pool{New: func() any { return new(dataBlock) }}
+
+func (b *dataBlock) getCount() int {
+	if b.isColumnar {
+		return b.columns.GetCount()
+	}
+	return b.rows.count
+}
+
+// findLowerBound returns the position of the first row at or above key, or the count.
+func (b *dataBlock) findLowerBound(key []byte) int {
+	if b.isColumnar {
+		position, _ := b.columns.Search(key)
+		return position
+	}
+	return b.rows.findLowerBound(key)
+}
+
+// findKey returns the position of request.Key, or -1.
+func (b *dataBlock) findKey(request *merge.Request) int {
+	if !b.isColumnar {
+		return b.rows.findKey(request.Key, request.KeyHash)
+	}
+	if position, isFound := b.columns.Search(request.Key); isFound {
+		return position
+	}
+	return -1
+}
+
+// decodeDelta sets delta to the row at position, which is valid until the next SetKey of request.
+func (b *dataBlock) decodeDelta(position int, request *merge.Request, delta *row.Delta) {
+	if b.isColumnar {
+		buffer := request.LendBuffer()
+		*buffer = b.columns.DecodeDelta((*buffer)[:0], position, delta)
+	} else {
+		b.rows.DecodeDelta(position, delta)
+	}
+}
 
 // storedKeyBit distinguishes the cache key of a stored block from that of its payload.
 const storedKeyBit = 1 << 63
@@ -16,53 +68,75 @@ func (r *Reader) getStoredKey(location handle) blockcache.Key {
 	return blockcache.Key{r.incarnation, r.number, location.offset | storedKeyBit}
 }
 
-// findDataBlock returns the payload of a data block if that is cached, else the stored
-// block if that is.
-func (r *Reader) findDataBlock(location handle, access merge.Access) (payload, stored []byte) {
+// A bufferLender provides the memory for a row block's payload.
+type bufferLender interface{ LendBuffer() *[]byte }
+
+// findCachedBlock points view at a block of blocks, if that is cached.
+func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location handle, access merge.Access, lender bufferLender) (isCached bool, err error) {
 	if access == merge.AccessBulk {
-		return nil, nil
+		return false, nil
 	}
-	if payload := r.cache.Probe(r.getCacheKey(location), getPriority(access)); payload != nil {
-		return payload, nil
+	key := r.getCacheKey(location)
+	if !blocks.isColumnar() {
+		if payload := r.cache.Probe(key, getPriority(access)); payload != nil {
+			view.isColumnar = false
+			view.rows.resetPayload(payload)
+			return true, nil
+		}
 	}
-	return nil, r.cache.Get(r.getStoredKey(location), getPriority(access))
+	stored := r.cache.Get(r.getStoredKey(location), getPriority(access))
+	if stored == nil {
+		return false, nil
+	}
+	err = r.openStoredBlock(view, stored, location, lender)
+	if err == nil && !view.isColumnar && r.cache.AdmitBlock(key, blockcache.Derived) {
+		r.cache.Put(key, view.rows.Payload, blockcache.Derived)
+	}
+	return true, err
 }
 
-// decodeCachedBlock returns the payload of a cached stored block in the memory of buffer, and
-// offers it to the cache.
-func (r *Reader) decodeCachedBlock(buffer *[]byte, stored []byte, location handle) ([]byte, error) {
-	payload, err := r.decodePayload(buffer, stored, location, validateBlock)
-	if key := r.getCacheKey(location); err == nil && r.cache.AdmitBlock(key, blockcache.Derived) {
-		r.cache.Put(key, payload, blockcache.Derived)
+// openStoredBlock points view at a verified block. A columnar one is read in the memory of stored.
+func (r *Reader) openStoredBlock(view *dataBlock, stored []byte, location handle, lender bufferLender) error {
+	contentBytes := len(stored) - trailerBytes
+	view.isColumnar = stored[contentBytes] == codecColumnar
+	if !view.isColumnar {
+		payload, err := r.decodePayload(lender.LendBuffer(), stored, location, validateBlock)
+		if err == nil {
+			view.rows.resetPayload(payload)
+		}
+		return err
 	}
-	return payload, err
+	err := view.columns.Reset(stored[:contentBytes])
+	if err == nil && r.isForeign {
+		err = view.columns.Validate()
+	}
+	if err != nil {
+		return r.wrapError(fmt.Errorf("offset %d: %w", location.offset, markCorrupt(err)))
+	}
+	return nil
 }
 
-// decodeMissedBlock returns the payload of a verified block in the memory of buffer, and offers
-// the stored block to the cache.
-func (r *Reader) decodeMissedBlock(buffer *[]byte, stored []byte, location handle, access merge.Access) ([]byte, error) {
+// openMissedBlock is openStoredBlock, and offers the stored block to the cache.
+func (r *Reader) openMissedBlock(view *dataBlock, stored []byte, location handle, access merge.Access, lender bufferLender) error {
 	if key, priority := r.getStoredKey(location), getPriority(access); access != merge.AccessBulk && r.cache.AdmitBlock(key, priority) {
 		r.cache.Put(key, stored, priority)
 	}
-	return r.decodePayload(buffer, stored, location, validateBlock)
+	return r.openStoredBlock(view, stored, location, lender)
 }
 
-// loadDataBlock returns a payload that is valid until the next SetKey of request.
-func (r *Reader) loadDataBlock(location handle, request *merge.Request) (payload []byte, err error) {
-	payload, stored := r.findDataBlock(location, request.Access)
-	if payload != nil {
-		return payload, nil
+// loadDataBlock points view at the block of blocks at position, until the next SetKey of request.
+func (r *Reader) loadDataBlock(view *dataBlock, blocks *partition, position int, request *merge.Request) error {
+	location := blocks.getHandle(position)
+	isCached, err := r.findCachedBlock(view, blocks, location, request.Access, request)
+	if isCached {
+		return err
 	}
-	if stored != nil {
-		return r.decodeCachedBlock(request.LendBuffer(), stored, location)
-	}
-	buffers := loadBufferPool.Get().(*loadBuffers)
-	defer loadBufferPool.Put(buffers)
-	buffers.stored, err = r.readStoredBlock(buffers.stored, location, request.MayBlock)
+	buffer := request.LendBuffer()
+	*buffer, err = r.readStoredBlock(*buffer, location, request.MayBlock)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return r.decodeMissedBlock(request.LendBuffer(), buffers.stored, location, request.Access)
+	return r.openMissedBlock(view, *buffer, location, request.Access, request)
 }
 
 // Preload caches the data blocks within the bounds as stored. It calls acquireBytes before each read.

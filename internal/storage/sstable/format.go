@@ -13,7 +13,7 @@ import (
 var ErrCorrupt = errors.New("corrupt sorted file")
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	magic         = "regiondb"
 	// The footer is an uncompressed block: metadata handle, version and magic.
 	footerBytes = handleBytes + 4 + len(magic) + trailerBytes
@@ -71,6 +71,7 @@ type metadata struct {
 	Properties
 	topIndex  index
 	sideBlock handle
+	version   uint32
 	// isClipped is set if the file has rows outside the bounds of its Reader.
 	isClipped                   bool
 	partitions, bloomPartitions pinnedBlocks

@@ -11,7 +11,7 @@ import (
 
 func TestUnknownVersionIsNamed(t *testing.T) {
 	footer := append(binary.LittleEndian.AppendUint32(handle{}.appendEncoding(nil), formatVersion+1), magic...)
-	require.ErrorContains(t, validateFooter(footer), "format version is 4, expected 1 to 3")
+	require.ErrorContains(t, validateFooter(footer), "format version is 5, expected 1 to 4")
 }
 
 // FuzzBlockDecoders checks that a payload which passes validation is safe to use.

@@ -105,6 +105,9 @@ func (x *index) findLowerBound(key []byte) int {
 type indexEntry struct {
 	key   []byte
 	block handle
+	// These describe a data block. keyEnd counts the keys of its partition up to its end.
+	keyEnd     int
+	timestamps timestampBounds
 }
 
 func appendIndex(buffer []byte, entries []indexEntry) []byte {

@@ -20,6 +20,15 @@ func (r *Reader) GetProperties() (Properties, error) {
 	return file.Properties, nil
 }
 
+// GetFormatVersion returns the version of the file's format. It loads the resident metadata.
+func (r *Reader) GetFormatVersion() (uint32, error) {
+	file, err := r.getMetadata(true)
+	if err != nil {
+		return 0, err
+	}
+	return file.version, nil
+}
+
 // GetTimestampBound returns Properties.MaxTimestamp, or math.MaxInt64 if that would need I/O.
 func (r *Reader) GetTimestampBound() (timestamp int64, isExact bool) {
 	if file := r.metadata.Load(); file != nil {
@@ -38,10 +47,17 @@ func (r *Reader) ReadSideBlock() ([]byte, error) {
 }
 
 // EstimateSize returns the stored bytes of the blocks that may hold rows of keys
-// within the bounds.
+// within the bounds, and their share of the Bloom filter, which can be larger than they are.
 func (r *Reader) EstimateSize(keys row.Range) (uint64, error) {
-	_, start, end, err := r.locateRange(keys.Intersect(r.bounds))
-	return end - start, err
+	file, start, end, err := r.locateRange(keys.Intersect(r.bounds))
+	if err != nil || start == end {
+		return 0, err
+	}
+	if len(file.filter) == 0 {
+		return end - start, nil
+	}
+	dataBytes := max(file.topIndex.getHandle(file.topIndex.count-1).offset, end)
+	return (end - start) + (end-start)*file.filterBytes/dataBytes, nil
 }
 
 // locateRange returns the offsets between which the rows of keys are stored.
@@ -77,13 +93,14 @@ func (r *Reader) FindMiddleKey() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload, err := r.loadBlock(blocks.getHandle(position), merge.AccessScan, true, validateBlock)
-	if err != nil {
+	var view dataBlock
+	var middle row.Delta
+	request := &merge.Request{MayBlock: true, Access: merge.AccessScan}
+	if err := r.loadDataBlock(&view, &blocks, position, request); err != nil {
 		return nil, err
 	}
-	var rows block
-	rows.resetPayload(payload)
-	return r.findInnerKey(rows.GetKey(rows.count / 2))
+	view.decodeDelta(view.getCount()/2, request, &middle)
+	return r.findInnerKey(middle.Key)
 }
 
 // findInnerKey returns the last row within the bounds that is not above limit, or

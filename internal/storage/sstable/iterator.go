@@ -1,10 +1,12 @@
 package sstable
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -22,7 +24,9 @@ const (
 	maxSparseBlockCount, keptBlockCount = 2, 4
 	// maxBorrowedCount exceeds the blocks of a page, unless it skips many large rows.
 	maxBorrowedCount = 256
-	// A compaction decodes into bulkBufferCount buffers in turn. A move enters at most two blocks.
+	// The window after a seek has one row, and each further one windowGrowth times as many.
+	windowGrowth = 8
+	// A compaction decodes into bulkBufferCount buffers in turn. A move decodes at most two blocks or windows.
 	bulkBufferCount = 2*merge.BulkMoveCount + 1
 )
 
@@ -37,9 +41,17 @@ type iterator struct {
 	partitionPosition int
 	partition         partition
 	blockPosition     int
-	block             block
+	block             dataBlock
 	position          int
 	delta             row.Delta
+	// batch has the rows [batchStart, batchEnd) of block: all of a row block, or a window
+	// of a columnar one. The next window has up to windowRowCount rows.
+	batch                merge.Batch
+	batchStart, batchEnd int
+	windowRowCount       int
+	// The rows [rowStart, rowEnd) of block are within the reader's bounds.
+	rowStart, rowEnd int
+	timestamps       timestampBounds
 
 	// window holds the stored blocks of locations. Each cache miss since the last
 	// seek raises readAheadCount.
@@ -62,7 +74,7 @@ var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 // NewIterator implements merge.Source.
 func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
 	i := iteratorPool.Get().(*iterator)
-	i.hasReadResident = false
+	i.hasReadResident, i.timestamps = false, allTimestamps
 	i.reader, i.request, i.step, i.locations = r, request, 1, i.locations[:0]
 	if request.Reverse {
 		i.step = -1
@@ -110,11 +122,11 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	} else if i.file.isClipped {
 		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
 	}
-	i.readAheadCount = 0
+	i.readAheadCount, i.windowRowCount = 0, 1
 	i.partitionPosition = top.findLowerBound(key)
 	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
-		i.partitionPosition = top.count
-		return i.enterNextPartition()
+		i.partitionPosition, i.blockPosition = top.count, -1
+		return i.enterBlock()
 	}
 	if i.partitionPosition == top.count {
 		return nil, nil
@@ -123,6 +135,9 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 		return nil, err
 	}
 	i.blockPosition = i.partition.findBlock(key)
+	if i.isBlockOmitted(i.blockPosition) {
+		return i.enterBlock()
+	}
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
@@ -138,39 +153,81 @@ func (i *iterator) Next() (*row.Delta, error) {
 	return i.decodeCurrent()
 }
 
-// GetBatch implements merge.BatchIterator. A batch is a block.
-func (i *iterator) GetBatch(batch *merge.Batch) (index, entryCount int) {
-	*batch = i.block.Batch
-	start, end, bounds := 0, i.block.count, &i.reader.bounds
-	if i.file.isClipped && (!bounds.Contains(batch.GetKey(0)) || !bounds.Contains(batch.GetKey(end-1))) {
-		start = i.block.findLowerBound(bounds.Start)
-		if len(bounds.End) > 0 {
-			end = i.block.findLowerBound(bounds.End)
-		}
-	}
+// countEntries returns the number of rows from the current one on, among [start, end) and within the bounds.
+func (i *iterator) countEntries(start, end int) int {
 	if i.step < 0 {
-		return i.position, i.position + 1 - start
+		return i.position + 1 - max(start, i.rowStart)
 	}
-	return i.position, end - i.position
+	return min(end, i.rowEnd) - i.position
+}
+
+// GetBatch implements merge.BatchIterator.
+func (i *iterator) GetBatch(batch *merge.Batch) (index, entryCount int) {
+	*batch = i.batch
+	return i.position - i.batchStart, i.countEntries(i.batchStart, i.batchEnd)
 }
 
 // SeekIndex implements merge.BatchIterator.
 func (i *iterator) SeekIndex(index int) (*row.Delta, error) {
-	i.position = index
+	i.position = i.batchStart + index
 	return i.decodeCurrent()
+}
+
+// GetBlock implements merge.BlockIterator.
+func (i *iterator) GetBlock() (block *columnar.Block, index, entryCount int) {
+	if !i.block.isColumnar {
+		return nil, 0, 0
+	}
+	return &i.block.columns, i.position, i.countEntries(0, i.rowEnd)
+}
+
+// SeekRow implements merge.BlockIterator.
+func (i *iterator) SeekRow(index int) (*row.Delta, error) {
+	i.position, i.windowRowCount = index, 1
+	return i.decodeCurrent()
+}
+
+// RestrictTimestamps implements merge.BlockIterator.
+func (i *iterator) RestrictTimestamps(minTimestamp, maxTimestamp int64) {
+	i.timestamps = timestampBounds{minTimestamp, maxTimestamp}
+}
+
+func (i *iterator) isBlockOmitted(position int) bool {
+	return i.timestamps != allTimestamps && !i.partition.mayHaveTimestamps(position, i.timestamps)
 }
 
 // decodeCurrent returns the entry at position, which may be just off the block.
 func (i *iterator) decodeCurrent() (*row.Delta, error) {
-	if uint(i.position) >= uint(i.block.count) {
+	if i.position < i.rowStart || i.position >= i.rowEnd {
+		if uint(i.position) < uint(i.block.getCount()) {
+			return nil, nil
+		}
 		i.blockPosition += i.step
 		return i.enterBlock()
 	}
-	i.block.DecodeDelta(i.position, &i.delta)
-	if i.file.isClipped && !i.reader.bounds.Contains(i.delta.Key) {
-		return nil, nil
+	if i.position < i.batchStart || i.position >= i.batchEnd {
+		if err := i.decodeWindow(); err != nil {
+			return nil, err
+		}
 	}
+	i.batch.DecodeDelta(i.position-i.batchStart, &i.delta)
 	return &i.delta, nil
+}
+
+// decodeWindow sets batch to rows of a columnar block from position on.
+func (i *iterator) decodeWindow() error {
+	decoder, buffer := windowDecoderPool.Get().(*windowDecoder), i.LendBuffer()
+	defer windowDecoderPool.Put(decoder)
+	for ; i.windowRowCount > 0; i.windowRowCount /= 2 {
+		count := min(i.windowRowCount, i.countEntries(0, i.rowEnd))
+		i.batchStart = i.position - i.getFirstPosition(count)
+		i.batchEnd = i.batchStart + count
+		if decoder.decodeWindow(buffer, &i.block.columns, i.batchStart, i.batchEnd, &i.batch) {
+			i.windowRowCount = max(min(windowGrowth*i.windowRowCount, maxWindowRowCount, maxBlockBytes*count/len(i.batch.Payload)), 1)
+			return nil
+		}
+	}
+	return i.reader.wrapError(fmt.Errorf("row %d of the block at offset %d exceeds 64 KiB: %w", i.position, i.location.offset, ErrCorrupt))
 }
 
 // getFirstPosition returns where the iterator enters a list of count elements.
@@ -181,19 +238,49 @@ func (i *iterator) getFirstPosition(count int) int {
 	return 0
 }
 
+// enterBlock moves to the first row of the block at blockPosition, which may be just off the
+// partition, or of the next block that is not omitted.
 func (i *iterator) enterBlock() (*row.Delta, error) {
-	if uint(i.blockPosition) >= uint(i.partition.count) {
-		return i.enterNextPartition()
+	for {
+		if uint(i.blockPosition) < uint(i.partition.count) {
+			if !i.isBlockOmitted(i.blockPosition) {
+				break
+			}
+			i.blockPosition += i.step
+			continue
+		}
+		i.partitionPosition += i.step
+		if uint(i.partitionPosition) >= uint(i.file.topIndex.count) || i.timestamps != allTimestamps && i.isPartitionBeyondKeys() {
+			return nil, nil
+		}
+		if err := i.loadPartition(); err != nil {
+			return nil, err
+		}
+		i.blockPosition = i.getFirstPosition(i.partition.count)
 	}
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
 	if i.request.Access == merge.AccessScan {
 		i.prefetchLookups()
-		bytesutil.TouchCacheLines(i.block.Payload) // A merge has more streams than the hardware prefetcher follows.
+		// A merge has more streams than the hardware prefetcher follows.
+		if i.block.isColumnar {
+			bytesutil.TouchCacheLines(i.block.columns.GetEncoding())
+		} else {
+			bytesutil.TouchCacheLines(i.batch.Payload)
+		}
 	}
-	i.position = i.getFirstPosition(i.block.count)
+	i.position = i.getFirstPosition(i.block.getCount())
 	return i.decodeCurrent()
+}
+
+// isPartitionBeyondKeys ends the search for a block that is not omitted.
+func (i *iterator) isPartitionBeyondKeys() bool {
+	keys, top := i.request.Keys.Intersect(i.reader.bounds), &i.file.topIndex
+	if i.step < 0 {
+		return i.partitionPosition < top.findLowerBound(keys.Start)
+	}
+	return len(keys.End) > 0 && i.partitionPosition > top.findLowerBound(keys.End)
 }
 
 // prefetchLookups prepares the cache's lookups of the next blocks, a group at a time.
@@ -203,45 +290,44 @@ func (i *iterator) prefetchLookups() {
 	}
 	keys := make([]blockcache.Key, 0, blockcache.PrefetchCount)
 	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(keys) < cap(keys); position += i.step {
-		keys = append(keys, i.reader.getCacheKey(i.partition.getHandle(position)))
+		if location := i.partition.getHandle(position); i.partition.isColumnar() {
+			keys = append(keys, i.reader.getStoredKey(location))
+		} else {
+			keys = append(keys, i.reader.getCacheKey(location))
+		}
 	}
 	i.reader.cache.Prefetch(keys)
-}
-
-func (i *iterator) enterNextPartition() (*row.Delta, error) {
-	i.partitionPosition += i.step
-	if uint(i.partitionPosition) >= uint(i.file.topIndex.count) {
-		return nil, nil
-	}
-	if err := i.loadPartition(); err != nil {
-		return nil, err
-	}
-	i.blockPosition = i.getFirstPosition(i.partition.count)
-	return i.enterBlock()
 }
 
 func (i *iterator) loadPartition() error {
 	return i.reader.loadPartition(i.file, i.partitionPosition, i.request.Access, i.request.MayBlock, &i.partition)
 }
 
-func (i *iterator) loadBlock() (err error) {
+func (i *iterator) loadBlock() error {
 	location := i.partition.getHandle(i.blockPosition)
-	payload, stored := i.reader.findDataBlock(location, i.request.Access)
-	if stored != nil {
-		payload, err = i.reader.decodeCachedBlock(i.borrowBuffer(), stored, location)
-	} else if payload == nil {
-		payload, err = i.readMissedBlock(location)
+	isCached, err := i.reader.findCachedBlock(&i.block, &i.partition, location, i.request.Access, i)
+	if !isCached {
+		err = i.readMissedBlock(location)
 	}
 	if err != nil {
 		return err
 	}
 	i.location, i.loadedCount = location, i.loadedCount+1
-	i.block.resetPayload(payload)
+	i.rowStart, i.rowEnd, i.batchStart, i.batchEnd = 0, i.block.getCount(), 0, 0
+	if !i.block.isColumnar {
+		i.batch, i.batchEnd = i.block.rows.Batch, i.rowEnd
+	}
+	if bounds := &i.reader.bounds; i.file.isClipped {
+		i.rowStart = i.block.findLowerBound(bounds.Start)
+		if len(bounds.End) > 0 {
+			i.rowEnd = i.block.findLowerBound(bounds.End)
+		}
+	}
 	return nil
 }
 
-// readMissedBlock returns the payload of the current block.
-func (i *iterator) readMissedBlock(location handle) (payload []byte, err error) {
+// readMissedBlock points block at location.
+func (i *iterator) readMissedBlock(location handle) (err error) {
 	switch {
 	case slices.Contains(i.locations, location):
 	case i.request.MayBlock:
@@ -254,13 +340,13 @@ func (i *iterator) readMissedBlock(location handle) (payload []byte, err error) 
 	}
 	if err != nil {
 		i.locations = i.locations[:0]
-		return nil, err
+		return err
 	}
-	return i.reader.decodeMissedBlock(i.borrowBuffer(), i.getStoredBlock(location), location, i.request.Access)
+	return i.reader.openMissedBlock(&i.block, i.getStoredBlock(location), location, i.request.Access, i)
 }
 
-// borrowBuffer returns memory that is valid for as long as merge.Source promises.
-func (i *iterator) borrowBuffer() *[]byte {
+// LendBuffer returns memory that is valid for as long as merge.Source promises.
+func (i *iterator) LendBuffer() *[]byte {
 	if i.request.Access == merge.AccessBulk && len(i.borrowed) == bulkBufferCount {
 		oldest := i.borrowed[0]
 		i.borrowed = append(slices.Delete(i.borrowed, 0, 1), oldest)
@@ -279,9 +365,13 @@ func (i *iterator) borrowBuffer() *[]byte {
 func (i *iterator) selectReadAheadCount() int {
 	if i.request.Access == merge.AccessScan && i.file.RowCount > maxBloomKeyCount {
 		limits, rowBytes := &i.request.Limits, int(i.file.DataBytes/i.file.RowCount)
+		blockDeltaBytes := defaultBlockBytes
+		if i.partition.isColumnar() {
+			blockDeltaBytes = max(blockDeltaBytes, int(uint64(i.partition.getHandle(i.blockPosition).length)*i.file.DataBytes/i.reader.size))
+		}
 		// An eighth allows for the blocks' headers, and the first and the last block are used in part.
-		pageBlockCount := min(limits.Bytes, limits.RowCount*rowBytes)*9/8/defaultBlockBytes + 2
-		if remainingCount := pageBlockCount - i.loadedCount; remainingCount > scanReadAheadCount {
+		pageBlockCount := min(limits.Bytes, limits.RowCount*rowBytes)*9/8/blockDeltaBytes + 2
+		if remainingCount := pageBlockCount - i.loadedCount; remainingCount > scanReadAheadCount || remainingCount > 0 && i.partition.isColumnar() {
 			return remainingCount
 		}
 	}
@@ -313,7 +403,7 @@ func (i *iterator) readAhead() (err error) {
 	blockCount := min(i.selectReadAheadCount(), i.countRequestedBlocks())
 	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(i.locations) < blockCount; position += i.step {
 		next := i.partition.getHandle(position)
-		if max(next.getEnd(), current.getEnd())-min(next.offset, current.offset) > maxReadAheadBytes {
+		if max(next.getEnd(), current.getEnd())-min(next.offset, current.offset) > maxReadAheadBytes || i.isBlockOmitted(position) {
 			break
 		}
 		i.locations = append(i.locations, next)

@@ -14,8 +14,22 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/sstabletest"
 )
 
-// countFalsePositives probes each key of a file from writeFile, and as many absent ones.
-func countFalsePositives(t *testing.T, source *sstable.Reader, rowCount int) (count int) {
+// formatIrregularKey returns keys that form no runs.
+func formatIrregularKey(index int) []byte { return append(formatKey(index), '.') }
+
+// writeIrregularFile is writeFile with formatIrregularKey.
+func writeIrregularFile(t *testing.T, rowCount int) *sstabletest.File {
+	return writeFile(t, 0, 0, func(writer *sstable.Writer) {
+		for index := range rowCount {
+			delta := newDelta(2*index, 8)
+			delta.Key = formatIrregularKey(2 * index)
+			require.NoError(t, writer.Add(delta))
+		}
+	})
+}
+
+// countFalsePositives probes each key of a file with the even indexes, and as many absent ones.
+func countFalsePositives(t *testing.T, source *sstable.Reader, rowCount int, formatKey func(int) []byte) (count int) {
 	request := merge.Request{MayBlock: true}
 	for index := range 2 * rowCount {
 		request.SetKey(formatKey(index))
@@ -31,15 +45,15 @@ func countFalsePositives(t *testing.T, source *sstable.Reader, rowCount int) (co
 
 func TestFilterHasEveryKeyOnBothSidesOfTheBloomLimit(t *testing.T) {
 	for _, rowCount := range []int{128 << 10, 128<<10 + 1, 150_000} {
-		source := writeFile(t, rowCount, 0, nil).Open(row.Range{}, blockcache.New(8<<20))
-		require.Less(t, countFalsePositives(t, source, rowCount), rowCount/200, "rowCount=%d", rowCount)
+		source := writeIrregularFile(t, rowCount).Open(row.Range{}, blockcache.New(8<<20))
+		require.Less(t, countFalsePositives(t, source, rowCount, formatIrregularKey), rowCount/200, "rowCount=%d", rowCount)
 	}
 }
 
 func TestLargeFileCostsOneReadPerUncachedGet(t *testing.T) {
 	const rowCount, getCount = 1_000_000, 1000
 	// Half of this cache holds only some of the partitions.
-	file, blocks := writeFile(t, rowCount, 0, nil), blockcache.New(2<<20)
+	file, blocks := writeIrregularFile(t, rowCount), blockcache.New(2<<20)
 	source := file.Open(row.Range{}, blocks)
 	require.Zero(t, file.ReadCount)
 	require.NoError(t, source.Warm(t.Context()))
@@ -50,7 +64,7 @@ func TestLargeFileCostsOneReadPerUncachedGet(t *testing.T) {
 	for parity, expectedReadCount := range []int{getCount, 0} {
 		file.ReadCount = 0
 		for step := range getCount {
-			result, err := reader.GetRow(query, formatKey(step*(2*rowCount/getCount)+300*parity+parity))
+			result, err := reader.GetRow(query, formatIrregularKey(step*(2*rowCount/getCount)+300*parity+parity))
 			require.NoError(t, err)
 			require.Equal(t, parity == 0, result != nil)
 		}

@@ -202,7 +202,8 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 	if file.filterBytes > r.size && len(file.filter) == 0 {
 		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
 	}
-	file.listPartitions(binary.LittleEndian.Uint32(footer[handleBytes:]))
+	file.version = binary.LittleEndian.Uint32(footer[handleBytes:])
+	file.listPartitions()
 	if r.metadata.CompareAndSwap(nil, file) {
 		r.reservedBytes.Store(int64(cap(payload)))
 		r.cache.Reserve(int64(cap(payload)))

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -25,9 +26,19 @@ const (
 	blockLengthBits = 16
 )
 
+// These flags of version 4 share a byte with the width of a handle.
+const (
+	partitionIsColumnar = 0x20 << iota
+	partitionHasTimestamps
+	partitionHasRuns
+
+	handleBytesMask = partitionIsColumnar - 1
+)
+
 // partition is a view of the index and the filter of consecutive data blocks.
 //
-// Between two blocks is a separator: a key that is at or above every key of the first,
+// A partition of runs has every key, in a columnar.Keys, and so needs no filter. In any other,
+// between two blocks is a separator: a key that is at or above every key of the first,
 // and below every key of the second. It is stored without the prefix that it shares
 // with the previous one:
 //
@@ -43,21 +54,47 @@ type partition struct {
 	separators  []byte
 	// filter is empty if the file has a Bloom filter.
 	filter ribbonFilter
+	// keyEnds has, for each block, the 16-bit count of the keys of runs up to its end.
+	keyEnds, runs []byte
+	timestamps    []byte
+	flags         byte
 }
+
+func (p *partition) hasRuns() bool { return p.flags&partitionHasRuns != 0 }
+
+// isColumnar reports whether every block is.
+func (p *partition) isColumnar() bool { return p.flags&partitionIsColumnar != 0 }
 
 // getRestartBytes returns the size of the restart offsets of blockCount-1 separators.
 func getRestartBytes(blockCount int) int {
 	return 4 * ((blockCount + restartInterval - 2) / restartInterval)
 }
 
+// locateSections returns the ends of the handles, the timestamps, and the key ends or the restarts.
+func locateSections(count int, flags byte) (handleEnd, timestampEnd, arrayEnd int) {
+	handleEnd = partitionHeaderBytes + count*int(flags&handleBytesMask)
+	timestampEnd = handleEnd
+	if flags&partitionHasTimestamps != 0 {
+		timestampEnd += getTimestampBytes(count)
+	}
+	if flags&partitionHasRuns != 0 {
+		return handleEnd, timestampEnd, timestampEnd + 2*count
+	}
+	return handleEnd, timestampEnd, timestampEnd + getRestartBytes(count)
+}
+
 // resetPayload points the partition at a payload that validatePartition has accepted.
 func (p *partition) resetPayload(payload []byte) {
-	p.count, p.handleBytes, p.firstOffset = int(payload[0]), int(payload[1]), binary.LittleEndian.Uint64(payload[2:])
-	restartStart := partitionHeaderBytes + p.count*p.handleBytes
-	separatorStart := restartStart + getRestartBytes(p.count)
+	p.count, p.flags, p.firstOffset = int(payload[0]), payload[1], binary.LittleEndian.Uint64(payload[2:])
+	handleEnd, timestampEnd, arrayEnd := locateSections(p.count, p.flags)
 	filterStart := binary.LittleEndian.Uint32(payload[10:])
-	p.handles, p.restarts = payload[partitionHeaderBytes:restartStart], payload[restartStart:separatorStart]
-	p.separators, p.filter = payload[separatorStart:filterStart], payload[filterStart:]
+	p.handleBytes, p.handles, p.timestamps = int(p.flags&handleBytesMask), payload[partitionHeaderBytes:handleEnd], payload[handleEnd:timestampEnd]
+	if p.hasRuns() {
+		p.keyEnds, p.runs = payload[timestampEnd:arrayEnd], payload[arrayEnd:filterStart]
+	} else {
+		p.restarts, p.separators = payload[timestampEnd:arrayEnd], payload[arrayEnd:filterStart]
+	}
+	p.filter = payload[filterStart:]
 }
 
 var errMalformedPartition = fmt.Errorf("partition is malformed: %w", ErrCorrupt)
@@ -66,12 +103,15 @@ func validatePartition(payload []byte) error {
 	if len(payload) < partitionHeaderBytes {
 		return errMalformedPartition
 	}
-	count, handleBytes, filterStart := int(payload[0]), int(payload[1]), int(binary.LittleEndian.Uint32(payload[10:]))
-	if count == 0 || filterStart < partitionHeaderBytes+count*handleBytes+getRestartBytes(count) || filterStart > len(payload) {
+	count, filterStart := int(payload[0]), int(binary.LittleEndian.Uint32(payload[10:]))
+	if _, _, arrayEnd := locateSections(count, payload[1]); count == 0 || filterStart < arrayEnd || filterStart > len(payload) {
 		return errMalformedPartition
 	}
 	var p partition
 	p.resetPayload(payload)
+	if p.hasRuns() {
+		return p.validateRuns()
+	}
 	if len(p.filter)%ribbonLineBytes != 0 || len(p.filter) == ribbonLineBytes {
 		return errMalformedPartition
 	}
@@ -86,6 +126,31 @@ func validatePartition(payload []byte) error {
 		}
 	}
 	return nil
+}
+
+func (p *partition) getKeyEnd(position int) int {
+	return int(binary.LittleEndian.Uint16(p.keyEnds[2*position:]))
+}
+
+func (p *partition) validateRuns() error {
+	var keys columnar.Keys
+	if keys.Reset(p.runs) != nil || len(p.filter) > 0 || p.getKeyEnd(0) == 0 || p.getKeyEnd(p.count-1) != keys.GetCount() {
+		return errMalformedPartition
+	}
+	for position := 1; position < p.count; position++ {
+		if p.getKeyEnd(position) <= p.getKeyEnd(position-1) {
+			return errMalformedPartition
+		}
+	}
+	return nil
+}
+
+// searchRuns is findBlock for a partition of runs, and reports whether the block has key.
+func (p *partition) searchRuns(key []byte) (position int, isFound bool) {
+	var keys columnar.Keys
+	_ = keys.Reset(p.runs) // validateRuns has accepted them.
+	index, isFound := keys.Search(key)
+	return sort.Search(p.count-1, func(position int) bool { return p.getKeyEnd(position) > index }), isFound
 }
 
 // decodeSeparator returns a nil rest for malformed input.
@@ -117,6 +182,10 @@ func (p *partition) getHandle(position int) handle {
 // findBlock returns the position of the only block that can have key. Every key of the
 // blocks before it is below key, and every key of those after it is above.
 func (p *partition) findBlock(key []byte) int {
+	if p.hasRuns() {
+		position, _ := p.searchRuns(key)
+		return position
+	}
 	restartIndex := sort.Search(len(p.restarts)/4, func(index int) bool {
 		_, separator, _ := decodeSeparator(p.separators[p.getRestartOffset(index):])
 		return bytes.Compare(separator, key) >= 0
@@ -140,27 +209,44 @@ func (p *partition) findBlock(key []byte) int {
 	return position
 }
 
-// appendPartition appends a partition without a filter. The key of each entry but the last
-// is the separator after its block.
-func appendPartition(buffer []byte, entries []indexEntry) []byte {
-	var restarts, separators, previous []byte
-	for position, entry := range entries[:len(entries)-1] {
-		if position%restartInterval == 0 {
-			restarts, previous = binary.LittleEndian.AppendUint32(restarts, uint32(len(separators))), nil
-		}
-		sharedLength := row.GetCommonPrefixLength(previous, entry.key)
-		separators = row.AppendBytes(binary.AppendUvarint(separators, uint64(sharedLength)), entry.key[sharedLength:])
-		previous = entry.key
-	}
-	firstOffset := entries[0].block.offset
+// appendPartition appends a partition without a filter. runs is nil or has every key. Without it,
+// the key of each entry but the last is the separator after its block.
+func appendPartition(buffer []byte, entries []indexEntry, flags byte, runs []byte) []byte {
+	start, firstOffset := len(buffer), entries[0].block.offset
 	handleBytes := (bits.Len64(entries[len(entries)-1].block.offset-firstOffset) + blockLengthBits + 7) / 8
-	filterStart := partitionHeaderBytes + len(entries)*handleBytes + len(restarts) + len(separators)
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(len(entries)), byte(handleBytes)), firstOffset)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(filterStart))
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(len(entries)), byte(handleBytes)|flags), firstOffset)
+	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
 	for _, entry := range entries {
 		var packed [8]byte
 		binary.BigEndian.PutUint64(packed[:], (entry.block.offset-firstOffset)<<blockLengthBits|uint64(entry.block.length))
 		buffer = append(buffer, packed[len(packed)-handleBytes:]...)
 	}
-	return append(append(buffer, restarts...), separators...)
+	if flags&partitionHasTimestamps != 0 {
+		buffer = appendTimestamps(buffer, entries)
+	}
+	if runs == nil {
+		buffer = appendSeparators(buffer, entries[:len(entries)-1])
+	} else {
+		buffer[start+1] |= partitionHasRuns
+		for _, entry := range entries {
+			buffer = binary.LittleEndian.AppendUint16(buffer, uint16(entry.keyEnd))
+		}
+		buffer = append(buffer, runs...)
+	}
+	binary.LittleEndian.PutUint32(buffer[start+10:], uint32(len(buffer)-start))
+	return buffer
+}
+
+// appendSeparators appends the restarts and then the keys of entries.
+func appendSeparators(buffer []byte, entries []indexEntry) []byte {
+	var separators, previous []byte
+	for position, entry := range entries {
+		if position%restartInterval == 0 {
+			buffer, previous = binary.LittleEndian.AppendUint32(buffer, uint32(len(separators))), nil
+		}
+		sharedLength := row.GetCommonPrefixLength(previous, entry.key)
+		separators = row.AppendBytes(binary.AppendUvarint(separators, uint64(sharedLength)), entry.key[sharedLength:])
+		previous = entry.key
+	}
+	return append(buffer, separators...)
 }

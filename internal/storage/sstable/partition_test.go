@@ -28,7 +28,7 @@ func TestPartitionFindsTheBlockOfEveryKey(t *testing.T) {
 			writer.shortenSeparator(keys[0])
 			writer.entries = append(writer.entries, indexEntry{key: bytes.Clone(keys[len(keys)-1]), block: location})
 		}
-		payload := appendPartition(nil, writer.entries)
+		payload := appendPartition(nil, writer.entries, 0, nil)
 		require.NoError(t, validatePartition(payload))
 		var blocks partition
 		blocks.resetPayload(payload)
@@ -49,8 +49,8 @@ func FuzzPartition(f *testing.F) {
 	}
 	key := entries[restartInterval+3].key
 	f.Add(appendIndex(nil, entries), key, uint64(1))
-	f.Add(appendPartition(nil, entries[:1]), key, uint64(1))
-	f.Add(new(ribbonBuilder).appendFilter(appendPartition(nil, entries), []uint64{1 << 63}), key, uint64(1<<63))
+	f.Add(appendPartition(nil, entries[:1], 0, nil), key, uint64(1))
+	f.Add(new(ribbonBuilder).appendFilter(appendPartition(nil, entries, partitionHasTimestamps, nil), []uint64{1 << 63}), key, uint64(1<<63))
 	f.Fuzz(func(t *testing.T, payload, key []byte, hash uint64) {
 		if converted, err := convertIndexPartition(payload); err == nil {
 			require.NoError(t, validatePartition(converted))

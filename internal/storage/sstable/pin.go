@@ -41,10 +41,10 @@ func (p *pinnedBlocks) getPayload(position int) []byte {
 	return group.payloads[group.offsets[index]:group.offsets[index+1]]
 }
 
-// listPartitions initializes the pinnedBlocks of a file of the given format version.
-func (m *metadata) listPartitions(version uint32) {
+// listPartitions initializes the pinnedBlocks of a file.
+func (m *metadata) listPartitions() {
 	preparePartition := func(payload []byte) ([]byte, error) { return payload, validatePartition(payload) }
-	if version <= 2 {
+	if m.version <= 2 {
 		preparePartition = convertIndexPartition
 	}
 	m.partitions = newPinnedBlocks(m.topIndex.count, m.topIndex.getHandle, preparePartition)
@@ -99,11 +99,18 @@ func (r *Reader) Warm(ctx context.Context) error {
 	return r.pinBlocks(ctx, &file.partitions, file.topIndex.findLowerBound(r.bounds.Start), end)
 }
 
-// WarmPartly is Warm for a small file. Of a large one it loads only the metadata, which
-// is a hundredth of the memory. A get then reads a partition before its block.
+// maxSmallIndexBytes is half of the largest Bloom filter, which a small file always keeps in memory.
+const maxSmallIndexBytes = 128 << 10
+
+// WarmPartly is Warm for a small file, or one whose index is small. Of another it loads only the
+// metadata, which is a hundredth of the memory. A get then reads a partition before its block.
 func (r *Reader) WarmPartly(ctx context.Context) error {
-	if file, err := r.getMetadata(true); err != nil || len(file.filter) == 0 {
+	file, err := r.getMetadata(true)
+	if err != nil {
 		return err
+	}
+	if top := &file.topIndex; len(file.filter) == 0 && top.count > 0 && top.getHandle(top.count-1).getEnd()-top.getHandle(0).offset > maxSmallIndexBytes {
+		return nil
 	}
 	return r.Warm(ctx)
 }

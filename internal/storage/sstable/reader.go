@@ -22,6 +22,7 @@ type Reader struct {
 	file                       storedfile.Reader
 	size                       uint64
 	reservedBytes, pinnedBytes atomic.Int64
+	isForeign                  bool
 }
 
 // Open returns a reader that owns file. It performs no I/O.
@@ -32,6 +33,10 @@ func Open(file storedfile.Reader, reference *pb.FileReference, blocks *blockcach
 		incarnation: stored.GetIncarnation(), number: stored.GetNumber(), size: stored.GetSizeBytes(),
 	}
 }
+
+// MarkForeign precedes the first read of a file that this cluster has not written. Reads then
+// check every row of each columnar block, where they otherwise rely on the checksum.
+func (r *Reader) MarkForeign() { r.isForeign = true }
 
 // Close releases the file and its resident memory. No read may be in progress.
 func (r *Reader) Close() {
@@ -54,10 +59,15 @@ func (r *Reader) MayContain(request *merge.Request) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return r.probeFilter(file, request, &partition{})
+	var blocks partition
+	mayContain, err := r.probeFilter(file, request, &blocks)
+	if mayContain && blocks.hasRuns() {
+		_, mayContain = blocks.searchRuns(request.Key)
+	}
+	return mayContain, err
 }
 
-// probeFilter sets blocks if the filter is in the key's partition.
+// probeFilter sets blocks if the file's filters are in its partitions. It does not search their runs.
 func (r *Reader) probeFilter(file *metadata, request *merge.Request, blocks *partition) (bool, error) {
 	switch key := request.Key; {
 	case file.isClipped && !r.bounds.Contains(key):
@@ -80,17 +90,32 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 		return deltas, err
 	}
 	var blocks partition
-	mayContain, err := r.probeFilter(file, request, &blocks)
-	if mayContain && blocks.count == 0 {
-		err = r.findPartition(file, request.Key, request.GetIndexAccess(), request.MayBlock, &blocks)
-	}
-	if mayContain && blocks.count > 0 {
-		deltas, err = r.appendStoredDeltas(blocks.getHandle(blocks.findBlock(request.Key)), request, deltas)
+	position, err := r.findKeyBlock(file, request, &blocks)
+	if position >= 0 {
+		deltas, err = r.appendStoredDeltas(&blocks, position, request, deltas)
 	}
 	if _, isCovered := merge.SearchRanges(file.rangeTombstones, request.Key); isCovered {
 		deltas = append(deltas, row.Delta{Row: row.Row{Key: request.Key}, Flags: row.Complete})
 	}
 	return deltas, err
+}
+
+// findKeyBlock returns the position in blocks of the only block that can have request.Key, or -1.
+func (r *Reader) findKeyBlock(file *metadata, request *merge.Request, blocks *partition) (int, error) {
+	mayContain, err := r.probeFilter(file, request, blocks)
+	if mayContain && blocks.count == 0 {
+		err = r.findPartition(file, request.Key, request.GetIndexAccess(), request.MayBlock, blocks)
+	}
+	switch {
+	case !mayContain || blocks.count == 0:
+		return -1, err
+	case !blocks.hasRuns():
+		return blocks.findBlock(request.Key), nil
+	}
+	if position, isFound := blocks.searchRuns(request.Key); isFound {
+		return position, nil
+	}
+	return -1, nil
 }
 
 // findPartition points blocks at the partition for key, unless key is above the last one.
@@ -112,20 +137,19 @@ func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, ma
 	return blocks.getHandle(blocks.findBlock(key)), nil
 }
 
-func (r *Reader) appendStoredDeltas(location handle, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
-	payload, err := r.loadDataBlock(location, request)
-	if err != nil {
+func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition int, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
+	view := dataBlockPool.Get().(*dataBlock)
+	defer dataBlockPool.Put(view)
+	if err := r.loadDataBlock(view, blocks, blockPosition, request); err != nil {
 		return deltas, err
 	}
-	var rows block
-	rows.resetPayload(payload)
-	position := rows.findKey(request.Key, request.KeyHash)
+	position := view.findKey(request)
 	if position < 0 {
 		return deltas, nil
 	}
 	deltas = append(deltas, row.Delta{})
 	last := len(deltas) - 1
-	rows.DecodeDelta(position, &deltas[last])
+	view.decodeDelta(position, request, &deltas[last])
 	if deltas[last].Flags&row.Indirect != 0 {
 		if request.RefusesWideRow {
 			return deltas[:last], merge.ErrWideRow

@@ -15,32 +15,29 @@ func (r *Reader) EstimateRowSize(key []byte, selection *row.Selection) (uint64, 
 	request := &merge.Request{Selection: selection, MayBlock: true, Access: merge.AccessScan}
 	request.SetKey(key)
 	var blocks partition
-	if mayContain, err := r.probeFilter(file, request, &blocks); !mayContain {
+	blockPosition, err := r.findKeyBlock(file, request, &blocks)
+	if blockPosition < 0 {
 		return 0, err
 	}
-	location, err := r.locateBlock(file, key, merge.AccessScan, true)
-	if location.length == 0 {
+	var view dataBlock
+	if err := r.loadDataBlock(&view, &blocks, blockPosition, request); err != nil {
 		return 0, err
 	}
-	payload, err := r.loadDataBlock(location, request)
-	if err != nil {
-		return 0, err
-	}
-	var rows block
-	rows.resetPayload(payload)
-	position := rows.findKey(key, request.KeyHash)
+	position := view.findKey(request)
 	if position < 0 {
 		return 0, nil
 	}
 	var delta row.Delta
-	rows.DecodeDelta(position, &delta)
+	view.decodeDelta(position, request, &delta)
 	if delta.Flags&row.Indirect != 0 {
 		if len(selection.Families)+len(selection.Columns) > 0 {
 			return r.measureSelectedFragments(decodeHandle(delta.Data), request)
 		}
 		return r.measureWideRow(decodeHandle(delta.Data), request)
 	}
-	return uint64(location.length) * uint64(len(delta.Key)+len(delta.Data)) / uint64(len(payload)), nil
+	// Only one of the view's two blocks is set.
+	blockBytes := uint64(len(view.rows.Payload) + view.columns.DeltaBytes)
+	return max(uint64(blocks.getHandle(blockPosition).length)*uint64(len(delta.Key)+len(delta.Data))/blockBytes, 1), nil
 }
 
 // measureSelectedFragments reads only directories.

@@ -3,6 +3,7 @@ package sstable
 import (
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -37,6 +38,11 @@ func (r *Reader) SampleKeys(keys row.Range, sectionCount uint64) (samples []row.
 
 // getSeparator returns a copy of the separator after the block at position.
 func (p *partition) getSeparator(position int) (separator []byte) {
+	if p.hasRuns() {
+		var keys columnar.Keys
+		_ = keys.Reset(p.runs) // validateRuns has accepted them.
+		return keys.AppendKey(nil, p.getKeyEnd(position)-1)
+	}
 	rest := p.separators[p.getRestartOffset(position/restartInterval):]
 	for range position%restartInterval + 1 {
 		sharedLength, suffix, following := decodeSeparator(rest)

@@ -16,6 +16,7 @@ func (r *Reader) SampleRowsBySize(ctx context.Context, strideBytes uint64) (keys
 		return nil, err
 	}
 	request := &merge.Request{Selection: &row.Selection{}, MayBlock: true, Access: merge.AccessScan}
+	var view dataBlock
 	for offset := start + strideBytes/2; offset < end; offset += strideBytes {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -25,23 +26,23 @@ func (r *Reader) SampleRowsBySize(ctx context.Context, strideBytes uint64) (keys
 		if err != nil {
 			return nil, err
 		}
-		payload, err := r.loadDataBlock(blocks.getHandle(position), request)
-		if err != nil {
+		request.SetKey(nil) // This reclaims the previous block's memory.
+		if err := r.loadDataBlock(&view, &blocks, position, request); err != nil {
 			return nil, err
 		}
-		keys = append(keys, selectKeyAtOffset(payload, offset))
+		keys = append(keys, view.selectKeyAtOffset(offset))
 	}
 	return keys, nil
 }
 
 // selectKeyAtOffset takes the first block that ends after offset. The fragments of its wide rows precede it.
-func selectKeyAtOffset(payload []byte, offset uint64) (key []byte) {
-	var rows block
+func (b *dataBlock) selectKeyAtOffset(offset uint64) (key []byte) {
+	var request merge.Request
 	var delta row.Delta
-	rows.resetPayload(payload)
 	maxBytes := -1
-	for position := range rows.count {
-		rows.DecodeDelta(position, &delta)
+	for position := range b.getCount() {
+		request.SetKey(nil)
+		b.decodeDelta(position, &request, &delta)
 		if delta.Flags&row.Indirect != 0 && decodeHandle(delta.Data).getEnd() > offset {
 			return bytes.Clone(delta.Key)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -86,11 +87,18 @@ func (s *suffixSummary) mayContainKey(key []byte) bool {
 	return isContained
 }
 
-// addKey widens the summary to contain key.
-func (s *suffixSummary) addKey(key []byte) {
-	if !s.mayContainKey(key) {
-		suffix := bytes.Clone(key[s.prefixLength:])
-		s.addInterval(row.Range{Start: suffix, End: suffix})
+// addKeys widens the summary to contain every key from first to last, which have one length.
+func (s *suffixSummary) addKeys(first, last []byte) {
+	if s.prefixLength == 0 || len(first) < s.prefixLength {
+		return
+	}
+	if !bytes.Equal(first[:s.prefixLength], last[:s.prefixLength]) { // The keys between them may have any suffix.
+		*s = suffixSummary{}
+		return
+	}
+	start, end := first[s.prefixLength:], last[s.prefixLength:]
+	if index, isContained := s.findInterval(end); !isContained || bytes.Compare(s.intervals[index].Start, start) > 0 {
+		s.addInterval(row.Range{Start: bytes.Clone(start), End: bytes.Clone(end)})
 	}
 }
 
@@ -119,22 +127,48 @@ func (s *suffixSummary) addInterval(added row.Range) {
 
 // suffixSummaryBuilder learns the prefix length from the first keys of a file.
 type suffixSummaryBuilder struct {
-	summary     suffixSummary
+	summary suffixSummary
+	// sample has the first and the last key of each run. The last is empty if they are one.
 	sample      []byte
 	hasSelected bool
 	// branchCounts[n] counts the adjacent keys that first differ at byte n.
 	branchCounts [maxPrefixLength + 1]int
+	// These are the scratch memory of addRuns.
+	previous, first, last []byte
 }
 
 func (b *suffixSummaryBuilder) addKey(previousKey, key []byte) {
+	if !b.hasSelected || !b.summary.mayContainKey(key) {
+		b.addKeys(previousKey, key, key)
+	}
+}
+
+// addRuns takes only the ends of each run.
+func (b *suffixSummaryBuilder) addRuns(previousKey []byte, keys *columnar.Keys) {
+	for runIndex := range keys.GetRunCount() {
+		run := keys.GetRun(runIndex)
+		b.first = keys.AppendPrefix(b.first[:0], runIndex)
+		b.last, b.previous = run.Format.AppendSuffix(append(b.previous[:0], b.first...), run.GetSuffix(run.End-1)), b.last
+		b.first = run.Format.AppendSuffix(b.first, run.First)
+		b.addKeys(previousKey, b.first, b.last)
+		previousKey = b.last
+	}
+}
+
+func (b *suffixSummaryBuilder) addKeys(previousKey, first, last []byte) {
 	if b.hasSelected {
-		b.summary.addKey(key)
+		b.summary.addKeys(first, last)
 		return
 	}
 	if len(previousKey) > 0 {
-		b.branchCounts[min(row.GetCommonPrefixLength(previousKey, key), maxPrefixLength)]++
+		b.branchCounts[min(row.GetCommonPrefixLength(previousKey, first), maxPrefixLength)]++
 	}
-	b.sample = row.AppendBytes(b.sample, key)
+	if length := row.GetCommonPrefixLength(first, last); length < len(first) {
+		b.branchCounts[min(length, maxPrefixLength)]++
+	} else {
+		last = nil
+	}
+	b.sample = row.AppendBytes(row.AppendBytes(b.sample, first), last)
 	if len(b.sample) >= maxKeySampleBytes {
 		b.finishSummary()
 	}
@@ -152,7 +186,11 @@ func (b *suffixSummaryBuilder) finishSummary() suffixSummary {
 		prefixCount += b.branchCounts[length]
 	}
 	for sample := row.NewDecoder(b.sample); !sample.IsEmpty(); {
-		b.summary.addKey(sample.ReadBytes())
+		if first, last := sample.ReadBytes(), sample.ReadBytes(); last != nil {
+			b.summary.addKeys(first, last)
+		} else if !b.summary.mayContainKey(first) {
+			b.summary.addKeys(first, first)
+		}
 	}
 	b.sample, b.hasSelected = nil, true
 	return b.summary

@@ -32,7 +32,7 @@ func convertIndexPartition(payload []byte) ([]byte, error) {
 			return nil, errMalformedIndex
 		}
 	}
-	return appendPartition(nil, entries), nil
+	return appendPartition(nil, entries, 0, nil), nil
 }
 
 func (m *metadata) locateBloomPartition(position int) handle {

@@ -28,7 +28,7 @@ func TestPartitionsOfVersion2AreRead(t *testing.T) {
 		if testCase.isWarmed {
 			require.NoError(t, source.Warm(t.Context()))
 		}
-		require.Less(t, countFalsePositives(t, source, rowCount), rowCount/100)
+		require.Less(t, countFalsePositives(t, source, rowCount, formatKey), rowCount/100)
 		var reader merge.Reader
 		query := newQuery(source)
 		for index := range 2 * rowCount {

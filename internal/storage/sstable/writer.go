@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -19,28 +20,39 @@ type Writer struct {
 	// OnFilterProgress, if set, is called while filters are built, with the bytes
 	// of rows that are as much work as was done since the previous call.
 	OnFilterProgress func(byteCount int)
+	// SelectsCodecAtRandom mixes row blocks and columnar blocks whatever their sizes, so that
+	// tests on little data reach both. It is set in the invariants build.
+	SelectsCodecAtRandom bool
 
 	output     io.Writer
 	blockBytes int
 	err        error
+	isVersion3 bool
 	// buffer holds the last stored blocks; offset counts them too.
 	buffer  []byte
 	offset  uint64
 	payload []byte
 	encoder blockEncoder
 
+	// At most one of block and columns has rows. The fields after lastKey do not cover those of columns yet.
 	block     blockBuilder
+	columns   columnarWriter
+	lastKey   []byte
 	index     partitionWriter
 	suffixes  suffixSummaryBuilder
 	sideBlock []byte
-	hasCells  bool
-	metadata  metadata
+	// blockTimestamps are those of the unfinished block.
+	fileTimestamps, blockTimestamps timestampBounds
+	metadata                        metadata
 }
 
-// NewWriter returns a writer of data blocks of about blockBytes before
-// compression. Zero selects 4 KiB, and the maximum is 16 KiB.
+// NewWriter returns a writer of data blocks of about blockBytes: row blocks before
+// compression, and columnar blocks as stored. Zero selects 4 KiB, and the maximum is 16 KiB.
 func NewWriter(output io.Writer, blockBytes int) *Writer {
-	return &Writer{output: output, blockBytes: min(cmp.Or(blockBytes, defaultBlockBytes), maxBlockBytes)}
+	return &Writer{
+		SelectsCodecAtRandom: invariants.Enabled, output: output, blockBytes: min(cmp.Or(blockBytes, defaultBlockBytes), maxBlockBytes),
+		index: partitionWriter{hasRuns: true}, fileTimestamps: noTimestamps, blockTimestamps: noTimestamps,
+	}
 }
 
 // SetRangeTombstones sets the file's sorted, disjoint range tombstones.
@@ -49,30 +61,57 @@ func (w *Writer) SetRangeTombstones(tombstones []row.Range) { w.metadata.rangeTo
 // SetSideBlock sets opaque data that only Reader.ReadSideBlock reads.
 func (w *Writer) SetSideBlock(data []byte) { w.sideBlock = data }
 
+func (w *Writer) checkKey(key []byte) error {
+	if w.err == nil && (bytes.Compare(key, w.lastKey) <= 0 || len(key) > row.MaxKeyBytes) {
+		w.err = fmt.Errorf("add key %q after %q: keys must ascend and have 1 to %d bytes", key, w.lastKey, row.MaxKeyBytes)
+	}
+	return w.err
+}
+
+func isWideRow(delta *row.Delta) bool {
+	return delta.Fragments != nil || delta.GetSize() > maxInlineDeltaBytes
+}
+
 // Add copies a delta whose key is above the previous one's.
 func (w *Writer) Add(delta *row.Delta) error {
-	properties := &w.metadata.Properties
-	if w.err == nil && (bytes.Compare(delta.Key, properties.LastKey) <= 0 || len(delta.Key) > row.MaxKeyBytes) {
-		w.err = fmt.Errorf("add key %q after %q: keys must ascend and have 1 to %d bytes", delta.Key, properties.LastKey, row.MaxKeyBytes)
+	if err := w.checkKey(delta.Key); err != nil {
+		return err
 	}
-	if w.err != nil {
-		return w.err
+	w.lastKey = append(w.lastKey[:0], delta.Key...)
+	c := &w.columns
+	if isWideRow(delta) {
+		w.finishColumnarBlock()
+		c.pendingRowBlockCount = max(c.pendingRowBlockCount, 1)
+	} else if c.pendingRowBlockCount == 0 && w.isColumnarBlockFull(delta.Key) {
+		w.finishColumnarBlock()
 	}
-	w.suffixes.addKey(properties.LastKey, delta.Key)
+	if c.pendingRowBlockCount > 0 {
+		w.addToRowBlock(delta)
+	} else {
+		c.Add(delta)
+	}
+	return w.err
+}
+
+func (w *Writer) addToRowBlock(delta *row.Delta) {
+	w.suffixes.addKey(w.metadata.LastKey, delta.Key)
 	w.updateProperties(delta)
 	hash := merge.HashKey(delta.Key)
-	w.index.hashes = append(w.index.hashes, hash)
+	w.index.addKey(delta.Key, hash)
 	if w.block.getSize() == 0 {
 		w.index.shortenSeparator(delta.Key)
 	}
-	if delta.Fragments != nil || delta.GetSize() > maxInlineDeltaBytes {
+	if isWideRow(delta) {
 		delta = w.writeWideRow(delta)
 	}
 	w.block.addDelta(delta, hash)
-	if w.block.getSize() >= w.blockBytes || len(w.block.layoutStarts) == maxLayoutCount {
-		w.finishDataBlock()
+	if w.isRowBlockFull() {
+		w.finishRowBlock()
 	}
-	return w.err
+}
+
+func (w *Writer) isRowBlockFull() bool {
+	return w.block.getSize() >= w.blockBytes || len(w.block.layoutStarts) == maxLayoutCount
 }
 
 func (w *Writer) updateProperties(delta *row.Delta) {
@@ -99,16 +138,16 @@ func (w *Writer) updateProperties(delta *row.Delta) {
 }
 
 func (w *Writer) includeTimestamp(timestamp int64) {
-	properties := &w.metadata.Properties
-	if !w.hasCells || timestamp < properties.MinTimestamp {
-		properties.MinTimestamp, w.hasCells = timestamp, true
-	}
-	properties.MaxTimestamp = max(properties.MaxTimestamp, timestamp)
+	w.blockTimestamps.includeBounds(timestampBounds{timestamp, timestamp})
 }
 
-func (w *Writer) finishDataBlock() {
+func (w *Writer) finishRowBlock() {
+	if w.block.getSize() == 0 {
+		return
+	}
 	w.payload = w.block.finishBlock(w.payload[:0])
-	w.indexDataBlock(w.writeEncodedBlock(w.payload, w.encoder.compressDataBlock))
+	w.indexDataBlock(w.writeEncodedBlock(w.payload, w.encoder.compressDataBlock), false)
+	w.columns.pendingRowBlockCount--
 }
 
 func (w *Writer) writeBlock(payload []byte) handle {
@@ -161,8 +200,10 @@ func (w *Writer) GetSideBlockBytes() uint64 { return uint64(w.metadata.sideBlock
 
 // Finish writes the rest of the file. A file may have no rows.
 func (w *Writer) Finish() (Properties, error) {
-	if w.block.getSize() > 0 {
-		w.finishDataBlock()
+	w.finishColumnarBlock()
+	w.finishRowBlock()
+	if w.fileTimestamps != noTimestamps {
+		w.metadata.MinTimestamp, w.metadata.MaxTimestamp = w.fileTimestamps.lowest, w.fileTimestamps.highest
 	}
 	topIndex := w.writePartitions()
 	if len(w.sideBlock) > 0 {
@@ -170,7 +211,7 @@ func (w *Writer) Finish() (Properties, error) {
 	}
 	w.metadata.suffixes = w.suffixes.finishSummary()
 	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, topIndex))
-	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), formatVersion), magic...), nil)
+	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), w.getFormatVersion()), magic...), nil)
 	w.flushBuffer()
 	return w.metadata.Properties, w.err
 }

@@ -1,0 +1,164 @@
+package sstable
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+const (
+	// After a columnar block has lost, retryBlockCount row blocks precede the next attempt.
+	retryBlockCount = 128
+	// maxColumnarDeltaBytes bounds the rows of a columnar block, and with them the writer's memory.
+	maxColumnarDeltaBytes = 256 << 10
+)
+
+// columnarWriter collects rows for a columnar block, and decides whether they are stored as one.
+// See journal/columnar-blocks.md.
+type columnarWriter struct {
+	columnar.Writer
+	// pendingRowBlockCount row blocks come before the next columnar one.
+	pendingRowBlockCount int
+	// expansion is the size of the previous block's deltas, for each of its bytes.
+	expansion float64
+	// rowCost is what row blocks stored for each byte of the deltas, sampleAge blocks ago.
+	rowCost   float64
+	sampleAge int
+
+	encoded, decoded []byte
+	block            columnar.Block
+}
+
+// minExpansion is assumed at first, which keeps an attempt that loses small.
+const minExpansion = 2
+
+// isColumnarBlockFull reports whether the block ends before nextKey. A block of one series has the
+// closest predictions, so it ends early rather than take in the start of another.
+func (w *Writer) isColumnarBlockFull(nextKey []byte) bool {
+	c := &w.columns
+	limitBytes := min(int(max(c.expansion, minExpansion)*float64(w.blockBytes)), maxColumnarDeltaBytes)
+	return c.GetRowCount() == columnar.MaxRowCount || c.GetDeltaBytes() >= limitBytes ||
+		2*c.GetDeltaBytes() >= limitBytes && c.EndsLongSeries(nextKey)
+}
+
+// finishColumnarBlock writes the collected rows, if there are any, in the better codec.
+func (w *Writer) finishColumnarBlock() {
+	c := &w.columns
+	if c.GetRowCount() == 0 {
+		return
+	}
+	c.encoded = c.Finish(c.encoded[:0])
+	if err := c.block.Reset(c.encoded); err != nil {
+		w.err = cmp.Or(w.err, err)
+		return
+	}
+	c.expansion = float64(c.block.DeltaBytes) / float64(len(c.encoded))
+	c.pendingRowBlockCount = w.selectRowBlockCount()
+	if c.pendingRowBlockCount == 0 {
+		w.writeColumnarBlock(&c.block)
+		return
+	}
+	var delta row.Delta
+	for index := range c.block.GetCount() {
+		c.decoded = c.block.DecodeDelta(c.decoded[:0], index, &delta)
+		w.addToRowBlock(&delta)
+	}
+	c.pendingRowBlockCount = max(c.pendingRowBlockCount, 1) // A row block may be unfinished.
+}
+
+// selectRowBlockCount returns 0 if the encoded block is to be stored, and else the number of row blocks to write.
+func (w *Writer) selectRowBlockCount() int {
+	c := &w.columns
+	switch {
+	case len(c.encoded) > maxResidentReadBytes-trailerBytes:
+		return 1
+	case w.SelectsCodecAtRandom:
+		return int(merge.HashKey(c.encoded) % 3 / 2)
+	}
+	// A row block is faster to scan, so a columnar one must save a fifth. Its strings are merely
+	// copied twice more, and count for more.
+	cost := 1.25 * float64(len(c.encoded)+c.block.GetStringBytes()/2) / float64(c.block.DeltaBytes)
+	c.sampleAge++
+	if cost >= c.rowCost || c.sampleAge >= codecSampleInterval {
+		c.rowCost, c.sampleAge = w.measureRowCost(), 0
+	}
+	if cost < c.rowCost {
+		return 0
+	}
+	return retryBlockCount
+}
+
+// measureRowCost encodes the first rows of the columnar block as a row block.
+func (w *Writer) measureRowCost() float64 {
+	c, deltaBytes := &w.columns, 0
+	var delta row.Delta
+	for index := 0; index < c.block.GetCount() && !w.isRowBlockFull(); index++ {
+		c.decoded = c.block.DecodeDelta(c.decoded[:0], index, &delta)
+		w.block.addDelta(&delta, merge.HashKey(delta.Key))
+		deltaBytes += delta.GetSize()
+	}
+	w.payload, w.encoder.dataBlockCount = w.block.finishBlock(w.payload[:0]), 0
+	content, _ := w.encoder.compressDataBlock(w.payload)
+	return float64(len(content)) / float64(deltaBytes)
+}
+
+func (w *Writer) writeColumnarBlock(block *columnar.Block) {
+	properties, c := &w.metadata.Properties, &w.columns
+	c.decoded = block.AppendKey(c.decoded[:0], 0)
+	w.index.shortenSeparator(c.decoded)
+	if properties.RowCount == 0 {
+		properties.FirstKey = bytes.Clone(c.decoded)
+	}
+	w.suffixes.addRuns(properties.LastKey, &block.Keys)
+	w.index.addRuns(&block.Keys)
+	tombstoneCount, hasCells := block.CountTombstones()
+	if hasCells {
+		w.includeTimestamp(block.MinTimestamp)
+		w.includeTimestamp(block.MaxTimestamp)
+	}
+	properties.LastKey = block.AppendKey(properties.LastKey[:0], block.GetCount()-1)
+	properties.RowCount += uint64(block.GetCount())
+	properties.TombstoneCount += uint64(tombstoneCount)
+	properties.DataBytes += uint64(block.DeltaBytes)
+	w.indexDataBlock(w.writeEncodedBlock(block.GetEncoding(), func(payload []byte) ([]byte, byte) { return payload, codecColumnar }), true)
+}
+
+// CopyBlock is Add for every row of block, which is from a sorted file. It copies the encoding, unless
+// that would leave a small block.
+func (w *Writer) CopyBlock(block *columnar.Block) error {
+	c, count := &w.columns, block.GetCount()
+	if isSmall := 4*len(block.GetEncoding()) < w.blockBytes && 4*count < columnar.MaxRowCount; isSmall || w.isVersion3 {
+		w.addRows(block, 0, count)
+		return w.err
+	}
+	if c.GetRowCount() > 0 && 2*c.GetDeltaBytes() < block.DeltaBytes {
+		// The few collected rows and those of block make two blocks, after which copies resume.
+		w.addRows(block, 0, count/2)
+		w.finishColumnarBlock()
+		w.addRows(block, count/2, count)
+		w.finishColumnarBlock()
+		return w.err
+	}
+	c.decoded = block.AppendKey(c.decoded[:0], 0)
+	if err := w.checkKey(c.decoded); err != nil {
+		return err
+	}
+	w.finishColumnarBlock()
+	w.finishRowBlock()
+	w.writeColumnarBlock(block)
+	w.lastKey = append(w.lastKey[:0], w.metadata.LastKey...)
+	c.pendingRowBlockCount, c.expansion = 0, float64(block.DeltaBytes)/float64(len(block.GetEncoding()))
+	return w.err
+}
+
+func (w *Writer) addRows(block *columnar.Block, start, end int) {
+	var buffer []byte
+	var delta row.Delta
+	for index := start; index < end && w.err == nil; index++ {
+		buffer = block.DecodeDelta(buffer[:0], index, &delta)
+		_ = w.Add(&delta) // The error persists.
+	}
+}
