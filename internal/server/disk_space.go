@@ -15,7 +15,12 @@ import (
 )
 
 const (
-	defaultMaxLogBytes = 256 << 20
+	// A memtable is about as large as its log records, and half full on average. So with a cap of
+	// logMemoryPercent of the engine's memory, the log causes about as many flushes as the memory would.
+	logMemoryPercent = 40
+	// Three logs of smallLogBytes fit a disk's reserve. largeLogBytes bounds a replay without
+	// standbys, and the journal that a server reads at its start.
+	smallLogBytes, largeLogBytes = 256 << 20, 2 << 30
 	// A disk holds about three logs, in a journal of up to twice their size. On a small disk
 	// each log is limited to 1/logCapacityDivisor of it, so that they fit its reserve.
 	logCapacityDivisor = 64
@@ -26,14 +31,22 @@ const (
 
 // setLogLimits fills in the sizes of the log that config lacks.
 func (config *Config) setLogLimits() {
-	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, uint64(min(max(config.EngineBytes*logMemoryPercent/100, smallLogBytes), largeLogBytes)))
 	// An error leaves the defaults: a server with a failing disk must start.
 	space, _ := config.FS.GetSpace(config.DataDirectory)
 	if limitBytes := uint64(max(space.CapacityBytes/logCapacityDivisor, minLogBytes)); space.CapacityBytes > 0 && limitBytes < config.MaxLogBytes {
 		config.MaxLogBytes = limitBytes
-		config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, limitBytes/32)
-		config.JournalFileBytes = cmp.Or(config.JournalFileBytes, int64(limitBytes/16))
+		config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, min(limitBytes, smallLogBytes)/32)
+		config.JournalFileBytes = cmp.Or(config.JournalFileBytes, int64(min(limitBytes, smallLogBytes)/16))
 	}
+}
+
+// getMaxLogBytes lowers the cap while full disks refuse writes, because the log then uses their reserves.
+func (s *Server) getMaxLogBytes() uint64 {
+	if s.engine.IsOutOfSpace() {
+		return min(s.config.MaxLogBytes, smallLogBytes)
+	}
+	return s.config.MaxLogBytes
 }
 
 // checkSpace returns an error if full disks leave fewer than three machines for new files, or

@@ -14,6 +14,7 @@ package background
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,9 @@ const (
 	lastCopyFloorFactor = 4
 	// MaxBytesPerSecond is the default of the highest rate.
 	MaxBytesPerSecond = 1 << 30
+	// compactionBytesPerProcessor bounds the rate of the classes that nobody waits for. The number
+	// of processors follows the load, and with it the bytes to compact.
+	compactionBytesPerProcessor = 2 << 20
 	// maxCredit is the unused time that a class may catch up on. It covers a late timer.
 	maxCredit = 2 * time.Millisecond
 )
@@ -134,7 +138,7 @@ func (b *Budget) getClassRate(class Class, now time.Time) float64 {
 	}
 	rate = min(rate, b.maxRate) * weights[class] / weightSum
 	if class >= ClassCompaction {
-		return min(rate, FloorBytesPerSecond/2)
+		return min(rate, float64(max(FloorBytesPerSecond/2, runtime.GOMAXPROCS(0)*compactionBytesPerProcessor)))
 	}
 	return rate
 }

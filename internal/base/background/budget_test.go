@@ -2,6 +2,7 @@ package background
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -97,7 +98,11 @@ func TestNoisyMachineRepairsAtTheFloorAndLastCopiesFirst(t *testing.T) {
 
 func TestUnhurriedWorkIsFastOnlyWithoutReads(t *testing.T) {
 	runMachine(t, MaxBytesPerSecond, func(m *machine) {
-		require.InEpsilon(t, FloorBytesPerSecond/2, m.measureRates(ClassCompaction)[0], 0.05)
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+		for processorCount, expectedRate := range map[int]int{1: 8 << 20, 4: 8 << 20, 6: 12 << 20} {
+			runtime.GOMAXPROCS(processorCount)
+			require.InEpsilon(t, expectedRate, m.measureRates(ClassCompaction)[0], 0.05, "processorCount=%d", processorCount)
+		}
 		m.isReadingSuspended.Store(true)
 		require.InEpsilon(t, MaxBytesPerSecond, m.measureRates(ClassCompaction)[0], 0.05)
 	})

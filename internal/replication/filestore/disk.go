@@ -60,7 +60,7 @@ func newDisk(config Config) *disk {
 	d.readSlots, d.bulkReadSlots = make(chan struct{}, maxConcurrentReadCount), make(chan struct{}, maxBulkReadCount)
 	d.writeSlots = make(chan struct{}, maxConcurrentWriteCount)
 	d.entrySlot, d.syncSlot = make(chan struct{}, 1), make(chan struct{}, 1)
-	d.handles.capacity = cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles)
+	d.handles.capacity = cmp.Or(config.MaxOpenFiles, getDefaultHandleCount())
 	d.handles.handles = map[fileID]*handle{}
 	d.handles.open = d.openCopy
 	return d

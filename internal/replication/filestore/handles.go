@@ -3,9 +3,20 @@ package filestore
 import (
 	"container/list"
 	"sync"
+	"syscall"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
+
+// maxHandleCount bounds the kernel memory of the cached descriptors.
+const maxHandleCount = 1 << 18
+
+// getDefaultHandleCount leaves half of the process's descriptors to sockets and to the files that are being written.
+func getDefaultHandleCount() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only on invalid arguments
+	return int(min(limit.Cur/2, maxHandleCount))
+}
 
 // handleCache keeps the most recently read copies open. A handle that is in
 // use when it is evicted is closed by its last user.

@@ -20,8 +20,6 @@ import (
 const (
 	// chunkBytes is the unit of transfer and of syncing.
 	chunkBytes = 1 << 20
-
-	defaultMaxOpenFiles = 4096
 )
 
 // Config configures a Store.
@@ -45,7 +43,7 @@ type Config struct {
 	// memory that is otherwise idle. Turn it on when the memory budget must
 	// include the page cache. See journal/file-store.md.
 	BypassPageCache bool
-	// MaxOpenFiles bounds the cached descriptors. Zero selects 4096.
+	// MaxOpenFiles bounds the cached descriptors. Zero selects half of the process's limit.
 	MaxOpenFiles int
 	// Background paces copies and scrubbing. Nil selects a budget that sees no reads.
 	Background *background.Budget

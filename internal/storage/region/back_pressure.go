@@ -46,6 +46,9 @@ func (e *Engine) SetLogSpaceError(err error) {
 	}
 }
 
+// IsOutOfSpace reports whether the last SetSpaceError had an error.
+func (e *Engine) IsOutOfSpace() bool { return e.checkSpace() != nil }
+
 func (e *Engine) checkSpace() error {
 	if err := e.spaceError.Load(); err != nil {
 		return *err
@@ -61,11 +64,7 @@ func (e *Engine) compareWithFreeSpace(regions []*Region) {
 	}
 	freeBytes, isLimit := e.config.GetFreeBytes()
 	for _, r := range regions {
-		var storedBytes int64
-		for _, reference := range r.GetManifest().Files {
-			storedBytes += int64(reference.File.SizeBytes)
-		}
-		r.writeLoad.exceedsFreeSpace.Store(isLimit && storedBytes > freeBytes)
+		r.writeLoad.exceedsFreeSpace.Store(isLimit && r.schedule.storedBytes > freeBytes)
 	}
 }
 

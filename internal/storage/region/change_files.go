@@ -3,7 +3,6 @@ package region
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -75,17 +74,19 @@ func (j *job) writeFamilyChange(previous, next *pb.Schema, expiryTime int64) (*p
 
 // startChangeLogJob merges the change files of one region, or discards those that no commit has
 // discarded within a base interval of their expiry.
-func (s *scheduler) startChangeLogJob(regions []*Region) {
-	clusterTime, isExpiryFrozen := s.engine.config.Clock.ReadTime()
-	for _, r := range regions {
-		set := r.sources.Load()
-		if s.runningCounts[changeLogJob] > 0 || set == nil || set.manifest.ChangeLog == nil || !r.schedule.jobs[changeLogJob].canStart(time.Now()) {
+func (s *scheduler) startChangeLogJob() {
+	for {
+		r, set := s.popRegion(changeLogJob, 1)
+		if r == nil {
+			return
+		} else if set.manifest.ChangeLog == nil {
 			continue
 		}
+		clusterTime, isExpiryFrozen := s.engine.config.Clock.ReadTime()
 		manifest := set.manifest
 		overdueTime := changelog.GetDiscardTime(manifest, clusterTime-manifest.Schema.GetRestoreBaseInterval().Microseconds())
 		inputs := changelog.SelectMergeInputs(manifest, clusterTime)
-		if (inputs != nil || !isExpiryFrozen && changelog.HasFileBefore(manifest.ChangeLog, overdueTime)) && r.getBufferState().isWritable {
+		if inputs != nil || !isExpiryFrozen && changelog.HasFileBefore(manifest.ChangeLog, overdueTime) {
 			s.startJob(r, changeLogJob, func() error { return mergeChangeFiles(r, manifest, inputs) })
 		}
 	}

@@ -23,6 +23,8 @@ type compactor struct {
 	cancel context.CancelFunc
 	// progress is nil between compactions.
 	progress atomic.Pointer[compactionProgress]
+	// lastPlan is stored by the scheduler.
+	lastPlan atomic.Pointer[planSummary]
 	// avoidableReadCost is the argument of compaction.SelectPlan.
 	avoidableReadCost atomic.Uint64
 }

@@ -59,10 +59,37 @@ func (c *compactor) planOverdueRewrite(manifest *pb.Manifest, now int64) compact
 	return compaction.Plan{}
 }
 
+// planSummary is what the passes over all regions need of a plan.
+type planSummary struct {
+	manifest *pb.Manifest
+	// debtBytes is the input of the compaction that is due.
+	debtBytes uint64
+}
+
+func summarizePlan(manifest *pb.Manifest, plan compaction.Plan) *planSummary {
+	return &planSummary{manifest, compaction.SumReferencedBytes(manifest.Files[plan.Inputs.Start:plan.Inputs.End])}
+}
+
+// updatePlan is selectPlan for the scheduler.
+func (c *compactor) updatePlan(manifest *pb.Manifest) compaction.Plan {
+	plan := c.selectPlan(manifest)
+	c.lastPlan.Store(summarizePlan(manifest, plan))
+	return plan
+}
+
+func (c *compactor) getLastPlan() planSummary {
+	if last := c.lastPlan.Load(); last != nil {
+		return *last
+	}
+	return planSummary{}
+}
+
 // getDebtBytes returns the input bytes of the compaction that is due.
 func (c *compactor) getDebtBytes(manifest *pb.Manifest) uint64 {
-	inputs := c.selectPlan(manifest).Inputs
-	return compaction.SumReferencedBytes(manifest.Files[inputs.Start:inputs.End])
+	if last := c.getLastPlan(); last.manifest == manifest {
+		return last.debtBytes
+	}
+	return summarizePlan(manifest, c.selectPlan(manifest)).debtBytes
 }
 
 // awaitsReplica reports whether the region's compactions should wait for a server that is

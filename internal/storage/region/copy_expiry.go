@@ -25,8 +25,9 @@ func (r *Region) needsExpiryReset() bool {
 
 // startExpiryReset runs also while compaction is paused, because writes wait for it.
 func (s *scheduler) startExpiryReset(regions []*Region) {
+	slotCount, now := s.engine.getSlotCount(coresPerFlush, minFlushSlotCount), time.Now()
 	for _, r := range regions {
-		if s.runningCounts[compactionJob] < maxCompactionCount && r.schedule.jobs[compactionJob].canStart(time.Now()) && r.needsExpiryReset() && r.getBufferState().isWritable {
+		if s.runningCounts[compactionJob] < slotCount && r.schedule.jobs[compactionJob].canStart(now) && r.needsExpiryReset() && r.getBufferState().isWritable {
 			s.startJob(r, compactionJob, func() error { return r.rewriteWithoutWrites(r.lifetime, r.resetExpiry) })
 		}
 	}

@@ -43,21 +43,13 @@ func (b *writeBuffer) trackRecordEffects(applied *record) {
 
 // startMeasurement finds out how much the unflushed deletions of a region hide. One small log
 // record can hide a whole region, so neither the log's cap nor the memtable's size would flush it.
-func (s *scheduler) startMeasurement(regions []*Region) {
-	if s.runningCounts[measurementJob] > 0 || s.engine.isCompactionPaused.Load() {
+func (s *scheduler) startMeasurement() {
+	if s.engine.isCompactionPaused.Load() {
 		return
 	}
-	for _, r := range regions {
-		set := r.sources.Load()
-		if set == nil || time.Since(r.schedule.measurementTime) < measurementInterval {
-			continue
-		}
-		active := set.active
-		if count := active.deletionCount.Load(); count > active.measuredCount && r.getBufferState().isWritable {
-			r.schedule.measurementTime, active.measuredCount = time.Now(), count
-			s.startJob(r, measurementJob, func() error { return r.measureDeletions(r.lifetime) })
-			return
-		}
+	if r, set := s.popRegion(measurementJob, 1); r != nil {
+		r.schedule.measurementTime, set.active.measuredCount = time.Now(), set.active.deletionCount.Load()
+		s.startJob(r, measurementJob, func() error { return r.measureDeletions(r.lifetime) })
 	}
 }
 

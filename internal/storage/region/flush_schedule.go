@@ -10,6 +10,10 @@ import (
 const (
 	// The flushes that the log's cap causes are spread over spreadPercent of that cap.
 	spreadPercent = 75
+	// duePriority exceeds the size of any memtable.
+	duePriority = 1 << 40
+	// Between ticks, the flushes are planned again after one in regionsPerPlannedFlush regions has flushed.
+	regionsPerPlannedFlush = 32
 	// A memtable whose cells can expire is flushed once it has had no write for their TTL,
 	// within these bounds. Only a file's expired cells are reclaimed.
 	minIdleFlushDelay, maxIdleFlushDelay = 15 * time.Second, 5 * time.Minute
@@ -23,17 +27,31 @@ type flushCandidate struct {
 	isDue         bool
 }
 
-// startFlushes starts the flushes that are due, and those of the largest other
-// memtables until the rest fit their budget.
-func (s *scheduler) startFlushes(regions []*Region) {
+// flushPlan is the state of the queue of flushes. The regions that are due have the highest
+// priorities, and the others follow by size while the memtables exceed their budget.
+type flushPlan struct {
+	// runningBytes is the size of each memtable that is being flushed.
+	runningBytes map[*Region]int64
+	// remainingCount is the number of flushes after which the queue's sizes count as stale.
+	remainingCount int
+}
+
+// getExcessBytes returns by how much the memtables exceed their budget once the running flushes end.
+func (s *scheduler) getExcessBytes() int64 {
+	excessBytes := s.engine.memory.memtables.Load() - s.engine.memory.getShareBytes(flushPercent)
+	for _, sizeBytes := range s.flushes.runningBytes {
+		excessBytes -= sizeBytes
+	}
+	return excessBytes
+}
+
+// planFlushes gives each region its priority in the queue of flushes.
+func (s *scheduler) planFlushes(regions []*Region) {
 	engine, now := s.engine, time.Now()
-	excessBytes := engine.memory.memtables.Load() - engine.memory.getShareBytes(flushPercent)
-	var candidates []flushCandidate
+	engine.classifyTables(regions)
+	candidates := make([]flushCandidate, 0, len(regions))
 	for _, r := range regions {
 		state := r.getBufferState()
-		if r.schedule.jobs[flushJob].isRunning {
-			excessBytes -= cmp.Or(state.frozenBytes, state.activeBytes)
-		}
 		isDue := state.hasFailedFlush || state.hasInheritedLogs || state.activeBytes >= engine.config.FlushBytes ||
 			state.firstPosition < engine.flushPosition.Load() || state.activeBytes > 0 && r.needsIdleFlush()
 		if state.isWritable && r.schedule.jobs[flushJob].canStart(now) {
@@ -43,14 +61,48 @@ func (s *scheduler) startFlushes(regions []*Region) {
 	if extent := engine.logExtent.Load(); extent != nil {
 		markEarlyFlushes(candidates, *extent, len(regions))
 	}
-	slices.SortFunc(candidates, func(left, right flushCandidate) int { return cmp.Compare(right.sizeBytes, left.sizeBytes) })
+	hasExcess := s.getExcessBytes() >= 0
 	for _, next := range candidates {
-		if s.runningCounts[flushJob] < maxFlushCount && (next.isDue || excessBytes >= 0 && next.sizeBytes > 0) {
-			excessBytes -= next.sizeBytes
+		var priority float64
+		if next.isDue {
+			priority = duePriority + float64(next.sizeBytes)
+		} else if hasExcess {
+			priority = float64(next.sizeBytes)
+		}
+		s.queues[flushJob].setPriority(next.region, priority)
+	}
+	s.flushes.remainingCount = len(regions) / regionsPerPlannedFlush
+}
+
+// startFlushes starts the flushes that are due, and those of the largest other
+// memtables until the rest fit their budget.
+func (s *scheduler) startFlushes() {
+	engine, queue := s.engine, &s.queues[flushJob]
+	for queue.Len() > 0 && s.runningCounts[flushJob] < engine.getSlotCount(coresPerFlush, minFlushSlotCount) {
+		if queue.getEntry(queue.regions[0]).priority < duePriority && s.getExcessBytes() < 0 {
+			return
+		}
+		r := queue.popRegion()
+		if state := r.getBufferState(); state.isWritable && r.schedule.jobs[flushJob].canStart(time.Now()) {
+			s.flushes.runningBytes[r] = cmp.Or(state.frozenBytes, state.activeBytes)
 			// Writes would be refused if a flush that frees memory waited for reads.
 			isPaced := engine.memory.memtables.Load() < engine.memory.getShareBytes((flushPercent+refusalPercent)/2)
-			s.startJob(next.region, flushJob, func() error { return next.region.flushMemtables(engine.lifetime, isPaced) })
+			s.startJob(r, flushJob, func() error { return r.flushMemtables(engine.lifetime, isPaced) })
 		}
+	}
+}
+
+// finishFlush plans again if the queue may lack a flush that writes are waiting for.
+func (s *scheduler) finishFlush(result jobResult) {
+	delete(s.flushes.runningBytes, result.region)
+	regions := s.engine.listRegions()
+	if result.err != nil || s.engine.impairment.Load() != nil {
+		s.updateImpairment(regions)
+	}
+	s.flushes.remainingCount--
+	if s.flushes.remainingCount < 0 || s.queues[flushJob].Len() == 0 && s.getExcessBytes() >= 0 ||
+		result.region.getBufferState().activeBytes >= s.engine.config.FlushBytes {
+		s.planFlushes(regions)
 	}
 }
 

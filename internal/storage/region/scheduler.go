@@ -7,16 +7,19 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 )
 
 const (
 	tickInterval = 500 * time.Millisecond
-	// maxFlushCount exceeds the compaction limit because a small flush mostly
-	// waits for syncs and for its commit.
-	maxFlushCount      = 4
-	maxCompactionCount = 4
-	maxWarmCount       = 2
+	// Triggers that depend on time or on reads cause no event. So each tick plans minRefreshCount
+	// unchanged regions again, or as many as reach all of them in refreshTickCount ticks.
+	minRefreshCount, refreshTickCount = 32, 20
+	// There are more flushes than compactions, because a small flush mostly waits for syncs
+	// and for its commit.
+	minFlushSlotCount, coresPerFlush = 4, 2
+	// The buffers of one kind of job take at most 1/jobMemoryDivisor of Config.MemoryBytes.
+	jobMemoryDivisor = 32
+	maxWarmCount     = 2
 	// A region with maxDeferredFileCount files is compacted even while a replica is down.
 	maxDeferredFileCount = 16
 	// coresPerCompaction leaves most cores to requests.
@@ -32,14 +35,26 @@ const (
 
 // scheduler is the one goroutine that starts a server's background jobs. Its
 // state, and each region's schedule, belong to that goroutine.
+//
+// An event plans only its own region, and puts it into the queue of each job that is due.
 type scheduler struct {
 	engine        *Engine
 	results       chan jobResult
 	runningCounts [jobKindCount]int
+	queues        [jobKindCount]jobQueue
+	flushes       flushPlan
+	// refreshIndex is that of the next region to plan without an event.
+	refreshIndex int
+	// isOutOfSpace and isPaused are the engine's state at the last pass.
+	isOutOfSpace, isPaused bool
 }
 
 func newScheduler(engine *Engine) *scheduler {
-	return &scheduler{engine: engine, results: make(chan jobResult)}
+	s := &scheduler{engine: engine, results: make(chan jobResult), flushes: flushPlan{runningBytes: map[*Region]int64{}}}
+	for kind := range jobKindCount {
+		s.queues[kind].kind = kind
+	}
+	return s
 }
 
 type jobKind int
@@ -60,8 +75,11 @@ const (
 
 type regionSchedule struct {
 	jobs         [jobKindCount]jobSchedule
+	entries      [jobKindCount]queueEntry
 	warmManifest *pb.Manifest
-	writes       idleTimer
+	// storedBytes is the size of the files of the last planned manifest, with their shared parts.
+	storedBytes int64
+	writes      idleTimer
 	// measurementTime is the start of the last measurementJob.
 	measurementTime time.Time
 }
@@ -116,54 +134,91 @@ func (s *scheduler) scheduleJobs() {
 			return
 		case <-ticker.C:
 			s.advanceTime()
+			s.refreshPlans()
+			s.findDueJobs()
+		case <-s.engine.wakeups:
+			s.findDueJobs()
 		case result := <-s.results:
 			s.finishJob(result)
-			s.startNextJobs(result)
-			continue
 		case r := <-s.getClockRequests():
 			r.expiry.hasCommitRequest.Store(false)
 			s.startClockCommit(r)
-			continue
-		case <-s.engine.wakeups:
 		}
-		regions := s.engine.listRegions()
-		s.reserveMemory()
-		s.engine.classifyTables(regions)
-		s.engine.compareWithFreeSpace(regions)
-		s.updateImpairment(regions)
-		s.startFlushes(regions)
-		s.startExpiryReset(regions)
-		s.startCompactions(regions)
-		s.startMeasurement(regions)
-		s.startWarming(regions)
-		s.startChangeLogJob(regions)
+		s.startFlushes()
+		s.startCompactions()
+		s.startMeasurement()
+		s.startWarming()
+		s.startChangeLogJob()
 	}
 }
 
-// startNextJobs starts the jobs that result may have enabled. The others wait for a tick, because
-// a full pass over 1,000 regions takes milliseconds, and a takeover ends hundreds of jobs.
-func (s *scheduler) startNextJobs(result jobResult) {
-	regions, changed := s.engine.listRegions(), []*Region{result.region}
-	switch result.kind {
-	case flushJob:
-		s.reserveMemory()
-		s.engine.classifyTables(regions)
-		s.updateImpairment(regions)
-		s.startFlushes(regions)
-		s.startCompactions(changed)
-		s.startChangeLogJob(changed)
-		s.startWarming(changed)
-	case compactionJob:
-		s.startCompactions(regions)
-		s.startWarming(changed)
-	case warmJob:
-		s.startWarming(regions)
-	case measurementJob:
-		s.startMeasurement(regions)
-	case clockJob: // Only a tick or a refused read starts the next one.
-	default:
-		s.startChangeLogJob(regions)
+// findDueJobs plans the regions that have changed outside a job. It reads no file reference of the others.
+func (s *scheduler) findDueJobs() {
+	regions, now := s.engine.listRegions(), time.Now()
+	isOutOfSpace, isPaused := s.engine.checkSpace() != nil, s.engine.isCompactionPaused.Load()
+	hasEngineChanged := isOutOfSpace != s.isOutOfSpace || isPaused != s.isPaused
+	s.isOutOfSpace, s.isPaused = isOutOfSpace, isPaused
+	for _, r := range regions {
+		set := r.sources.Load()
+		if set == nil {
+			continue
+		}
+		if hasEngineChanged || r.compactor.getLastPlan().manifest != set.manifest {
+			s.planRegion(r)
+		}
+		if set.active.deletionCount.Load() > set.active.measuredCount && now.Sub(r.schedule.measurementTime) >= measurementInterval {
+			s.queues[measurementJob].setPriority(r, 1)
+		}
 	}
+	s.reserveMemory()
+	s.engine.compareWithFreeSpace(regions)
+	s.updateImpairment(regions)
+	s.planFlushes(regions)
+	s.startExpiryReset(regions)
+}
+
+func (s *scheduler) refreshPlans() {
+	regions := s.engine.listRegions()
+	for range min(max(minRefreshCount, len(regions)/refreshTickCount+1), len(regions)) {
+		s.refreshIndex = (s.refreshIndex + 1) % len(regions)
+		s.planRegion(regions[s.refreshIndex])
+	}
+}
+
+// planRegion queues the jobs that the files of r need. Each job checks its conditions again when it starts.
+func (s *scheduler) planRegion(r *Region) {
+	set := r.sources.Load()
+	if set == nil {
+		return
+	}
+	r.schedule.storedBytes = 0
+	for _, reference := range set.manifest.Files {
+		r.schedule.storedBytes += int64(reference.File.SizeBytes)
+	}
+	s.queues[compactionJob].setPriority(r, r.compactor.updatePlan(set.manifest).Priority)
+	if set.manifest != r.schedule.warmManifest {
+		s.queues[warmJob].setPriority(r, 1)
+	}
+	if set.manifest.ChangeLog != nil {
+		s.queues[changeLogJob].setPriority(r, 1)
+	}
+}
+
+// popRegion returns the next writable region that can start a job of kind, or nil if slotCount are
+// running. It discards the others, which the end of their job or a refresh queues again.
+func (s *scheduler) popRegion(kind jobKind, slotCount int) (*Region, *sourceSet) {
+	for queue := &s.queues[kind]; s.runningCounts[kind] < slotCount && queue.Len() > 0; {
+		r := queue.popRegion()
+		if set := r.sources.Load(); set != nil && r.schedule.jobs[kind].canStart(time.Now()) && r.getBufferState().isWritable {
+			return r, set
+		}
+	}
+	return nil, nil
+}
+
+// getSlotCount returns one slot per coresPerJob processors, as far as the memory permits, and at least minCount.
+func (e *Engine) getSlotCount(coresPerJob, minCount int) int {
+	return max(min(runtime.GOMAXPROCS(0)/coresPerJob, int(e.config.MemoryBytes/jobMemoryDivisor/jobBufferBytes)), minCount)
 }
 
 // advanceTime ages request ids and TTL clocks. It counts ticks, not elapsed
@@ -194,11 +249,11 @@ func (s *scheduler) advanceTime() {
 func (e *Engine) needsUrgentCompaction() bool {
 	var debtBytes uint64
 	for _, r := range e.listRegions() {
-		manifest := r.GetManifest()
-		if len(manifest.Files) >= urgentFileCount {
+		last := r.compactor.getLastPlan()
+		if len(last.manifest.GetFiles()) >= urgentFileCount {
 			return true
 		}
-		debtBytes += r.compactor.getDebtBytes(manifest)
+		debtBytes += last.debtBytes
 	}
 	return debtBytes >= urgentDebtBytes || e.checkSpace() != nil
 }
@@ -219,37 +274,34 @@ func (s *scheduler) updateImpairment(regions []*Region) {
 	s.engine.impairment.Store(nil)
 }
 
-func (s *scheduler) startCompactions(regions []*Region) {
-	limit, now := min(max(runtime.GOMAXPROCS(0)/coresPerCompaction, 1), maxCompactionCount), time.Now()
-	if s.engine.checkSpace() != nil {
-		limit = 1 // The outputs must fit the disks' reserves.
+func (s *scheduler) startCompactions() {
+	if s.engine.isCompactionPaused.Load() || s.queues[compactionJob].Len() == 0 {
+		return
 	}
-	for s.runningCounts[compactionJob] < limit && !s.engine.isCompactionPaused.Load() {
-		var chosen *Region
-		var best compaction.Plan
-		for _, r := range regions {
-			if set := r.sources.Load(); set != nil && r.schedule.jobs[compactionJob].canStart(now) && len(r.compactor.lock) == 0 {
-				if plan := r.compactor.selectPlan(set.manifest); plan.Priority > best.Priority && r.getBufferState().isWritable && !r.compactor.awaitsReplica(set.manifest) {
-					chosen, best = r, plan
-				}
-			}
-		}
-		if chosen == nil {
+	slotCount := s.engine.getSlotCount(coresPerCompaction, 1)
+	if s.engine.checkSpace() != nil {
+		slotCount = 1 // The outputs must fit the disks' reserves.
+	}
+	for {
+		r, set := s.popRegion(compactionJob, slotCount)
+		if r == nil {
 			return
 		}
-		s.startJob(chosen, compactionJob, func() error { return chosen.compactor.runPlan(best.NeedsFlush) })
+		if plan := r.compactor.updatePlan(set.manifest); plan.Priority > 0 && len(r.compactor.lock) == 0 && !r.compactor.awaitsReplica(set.manifest) {
+			s.startJob(r, compactionJob, func() error { return r.compactor.runPlan(plan.NeedsFlush) })
+		}
 	}
 }
 
 // startWarming saves each get a read per cold file for its index and filter.
-func (s *scheduler) startWarming(regions []*Region) {
-	for _, r := range regions {
-		set := r.sources.Load()
-		if set != nil && set.manifest != r.schedule.warmManifest && s.runningCounts[warmJob] < maxWarmCount &&
-			!r.schedule.jobs[warmJob].isRunning && r.getBufferState().isWritable {
-			r.schedule.warmManifest = set.manifest
-			s.startJob(r, warmJob, func() error { return r.Warm(r.lifetime) })
+func (s *scheduler) startWarming() {
+	for {
+		r, set := s.popRegion(warmJob, maxWarmCount)
+		if r == nil {
+			return
 		}
+		r.schedule.warmManifest = set.manifest
+		s.startJob(r, warmJob, func() error { return r.Warm(r.lifetime) })
 	}
 }
 
@@ -267,6 +319,15 @@ func (s *scheduler) startJob(r *Region, kind jobKind, run func() error) {
 
 func (s *scheduler) finishJob(result jobResult) {
 	s.runningCounts[result.kind]--
+	s.recordOutcome(result)
+	s.planRegion(result.region)
+	if result.kind == flushJob {
+		s.reserveMemory()
+		s.finishFlush(result)
+	}
+}
+
+func (s *scheduler) recordOutcome(result jobResult) {
 	job, retryDelay := &result.region.schedule.jobs[result.kind], compactionRetryDelay
 	if result.kind == flushJob {
 		retryDelay = clock.ComputeBackoff(tickInterval*time.Duration(job.failureCount+1), maxFlushRetryDelay)

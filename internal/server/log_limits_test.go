@@ -1,0 +1,40 @@
+package server
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
+	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
+)
+
+type fixedCapacityFS struct {
+	vfs.FS
+	capacityBytes int64
+}
+
+func (f fixedCapacityFS) GetSpace(string) (vfs.Space, error) {
+	return vfs.Space{CapacityBytes: f.capacityBytes}, nil
+}
+
+func TestLogCapFollowsMemoryAndDisk(t *testing.T) {
+	for _, test := range []struct{ engineMiB, diskMiB, expectedMiB int64 }{
+		{100, 1 << 20, 256}, {2000, 1 << 20, 800}, {64 << 10, 1 << 20, 2048}, {2000, 32 << 10, 512}, {2000, 640, 10},
+	} {
+		config := Config{EngineBytes: test.engineMiB << 20, FS: fixedCapacityFS{capacityBytes: test.diskMiB << 20}}
+		config.setLogLimits()
+		require.EqualValues(t, test.expectedMiB<<20, config.MaxLogBytes, "%+v", test)
+	}
+}
+
+func TestLogCapFitsTheReserveOfFullDisks(t *testing.T) {
+	fixture := regiontest.NewFixture(region.Config{})
+	defer fixture.Close()
+	s := &Server{config: Config{MaxLogBytes: largeLogBytes}, engine: fixture.Engine}
+	require.EqualValues(t, largeLogBytes, s.getMaxLogBytes())
+	s.engine.SetSpaceError(errors.New("the disk is full"))
+	require.EqualValues(t, smallLogBytes, s.getMaxLogBytes())
+}
