@@ -38,6 +38,8 @@ type cluster struct {
 	savedDisks       map[string]*memfs.FS
 	// formerDisks holds the replaced disks of all servers, oldest first.
 	formerDisks []*memfs.FS
+	// diskIDs caches readDiskID, which copies a whole disk in a process without garbage collection.
+	diskIDs map[*memfs.FS]uint64
 	// tornProcessIDs selects the processes that precede a start on a newly torn journal.
 	tornProcessIDs map[uint64]bool
 }
@@ -57,7 +59,7 @@ func startCluster(t *testing.T, random fault.Random, metastore *metastoreModel, 
 	options.HasSupervisors = true
 	c := &cluster{
 		Cluster: memcluster.Start(t, options), t: t, random: random, metastore: metastore,
-		cuts: map[fault.Cut]bool{}, paused: map[string]bool{}, tornProcessIDs: map[uint64]bool{},
+		cuts: map[fault.Cut]bool{}, paused: map[string]bool{}, tornProcessIDs: map[uint64]bool{}, diskIDs: map[*memfs.FS]uint64{},
 		diskSyncs: make(chan string), diskFaultCancels: map[string]context.CancelFunc{}, savedDisks: map[string]*memfs.FS{},
 	}
 	c.serverNames, c.coordinatorNames = slices.Sorted(maps.Keys(c.Servers)), slices.Sorted(maps.Keys(c.Coordinators))

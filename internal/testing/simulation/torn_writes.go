@@ -72,6 +72,9 @@ func (c *cluster) replaceDisk(name string, disk *memfs.FS) {
 
 // readDiskID returns zero if no server has claimed disk.
 func (c *cluster) readDiskID(disk *memfs.FS) uint64 {
+	if diskID := c.diskIDs[disk]; diskID != 0 {
+		return diskID
+	}
 	file, err := disk.Clone().OpenFile(memcluster.DataDirectory + "/identity.json")
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0
@@ -79,6 +82,7 @@ func (c *cluster) readDiskID(disk *memfs.FS) uint64 {
 	require.NoError(c.t, err)
 	var identity logstore.DiskIdentity
 	require.NoError(c.t, json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&identity))
+	c.diskIDs[disk] = identity.ID
 	return identity.ID
 }
 
