@@ -22,7 +22,7 @@ func getHistoryBytes(changes []*pb.AttributeChange) int {
 
 // recordAttributeChange precedes applyAlteration, which trims the history, in the same update.
 func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string][]byte) error {
-	added := &pb.AttributeChange{Sequence: getAttributeSequence(table) + 1, SetAttributes: maps.Clone(setAttributes)}
+	added := &pb.AttributeChange{Sequence: table.GetLastAttributeChange().GetSequence() + 1, SetAttributes: maps.Clone(setAttributes)}
 	maps.DeleteFunc(added.SetAttributes, func(name string, value []byte) bool { return bytes.Equal(value, table.Attributes[name]) })
 	if len(added.SetAttributes) == 0 || !keepsChanges(table) {
 		return nil
@@ -53,13 +53,6 @@ func trimAttributeChanges(table *pb.Table) {
 	}
 }
 
-func getAttributeSequence(table *pb.Table) uint64 {
-	if count := len(table.AttributeChanges); count > 0 {
-		return table.AttributeChanges[count-1].Sequence
-	}
-	return 0
-}
-
 // replayAttributeChanges gives definition, a copy of base's, the attributes of its table at instant.
 func (a *admin) replayAttributeChanges(ctx context.Context, base *pb.Snapshot, definition *pb.Table, instant int64) error {
 	v3Revision, err := a.store.LoadV3Revision(ctx)
@@ -71,25 +64,10 @@ func (a *admin) replayAttributeChanges(ctx context.Context, base *pb.Snapshot, d
 			"the attributes of table %q at that time are unknown, because snapshot %q precedes cluster version 3, and release 0.4.0 recorded no change of them; restore into an existing table with --all, or choose a time from a later snapshot on, which `regiondb snapshot list --bases` shows",
 			base.Table.Name, base.Name)
 	}
-	return applyAttributeChanges(definition, a.tracker.getCatalog().GetTable(definition.Id), instant)
-}
-
-// applyAttributeChanges applies the changes of table that follow definition, up to instant.
-func applyAttributeChanges(definition, table *pb.Table, instant int64) error {
-	appliedSequence := getAttributeSequence(definition)
-	for index, change := range table.GetAttributeChanges() {
-		followsGap := index == 0 && change.Sequence > appliedSequence+1
-		if !followsGap && (change.Sequence <= appliedSequence || change.UnixMicroseconds > instant) {
-			continue
-		}
-		if followsGap || len(change.SetAttributes) == 0 {
-			return rpc.Errorf(rpc.CodeInvalid,
-				"the attributes of table %q at that time are unknown, because their history is limited to %d changes and %d bytes; restore into an existing table with --all, or choose a time from a snapshot after %s on, which `regiondb snapshot list --bases` shows",
-				table.Name, maxAttributeChangeCount, maxAttributeHistoryBytes, time.UnixMicro(change.UnixMicroseconds).UTC().Format(time.RFC3339Nano))
-		}
-		for name, value := range change.SetAttributes {
-			definition.Attributes = setEntry(definition.Attributes, name, value, len(value) > 0)
-		}
+	if incomplete := definition.ReplayAttributeChanges(a.tracker.getCatalog().GetTable(definition.Id), instant); incomplete != nil {
+		return rpc.Errorf(rpc.CodeInvalid,
+			"the attributes of table %q at that time are unknown, because their history is limited to %d changes and %d bytes; restore into an existing table with --all, or choose a time from a snapshot after %s on, which `regiondb snapshot list --bases` shows",
+			base.Table.Name, maxAttributeChangeCount, maxAttributeHistoryBytes, time.UnixMicro(incomplete.UnixMicroseconds).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }

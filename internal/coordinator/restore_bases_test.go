@@ -36,7 +36,7 @@ func TestOnlyBasesUseUpTheRoomForBases(t *testing.T) {
 
 func setRecordedAttribute(t *testing.T, table *pb.Table, clusterTime int64, value []byte) {
 	attributes := map[string][]byte{"recorded": value}
-	table.AttributeChanges = append(table.AttributeChanges, &pb.AttributeChange{Sequence: getAttributeSequence(table) + 1, UnixMicroseconds: clusterTime, SetAttributes: attributes})
+	table.AttributeChanges = append(table.AttributeChanges, &pb.AttributeChange{Sequence: table.GetLastAttributeChange().GetSequence() + 1, UnixMicroseconds: clusterTime, SetAttributes: attributes})
 	require.NoError(t, applyAlteration(table, &pb.AlterTable{SetAttributes: attributes}))
 }
 
@@ -59,5 +59,5 @@ func TestAttributeHistoryStaysWithinTheTableLimit(t *testing.T) {
 			setRecordedAttribute(t, table, 1, bytes.Repeat([]byte{byte(index)}, 100))
 		}
 	}
-	require.EqualValues(t, 3*400, getAttributeSequence(table))
+	require.EqualValues(t, 3*400, table.GetLastAttributeChange().GetSequence())
 }

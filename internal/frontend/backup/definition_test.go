@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // setOwner makes owner the table's attribute and its only client, unless it is empty.
@@ -57,38 +57,75 @@ func TestInstantOfAStoppedFollowerHasItsOwnAttributesAndGrants(t *testing.T) {
 	})
 }
 
-func TestInstantWithAttributesAndGrantsThatNoFollowerReadIsRefused(t *testing.T) {
-	runWithRetention(t, time.Hour, func(f fixture) {
-		f.setOwner("billing")
-		f.coverPastInstants()
-		unread := f.setOwner("grid")
-		f.setOwner("billing")
-		f.coverPastInstants()
-		f.requireUncovered(unread.instant, "attributes")
+// requireOwnerAttribute restores state without its grants.
+func (f fixture) requireOwnerAttribute(state tableState, expectedOwner string) {
+	f.Helper()
+	require.Equal(f, state.rows, f.restoreRows("restored", RestoreOptions{At: state.instant}))
+	info, err := f.client.Table("restored").Describe(f.Context())
+	require.NoError(f, err)
+	require.Equal(f, expectedOwner, string(info.Attributes["owner"]))
+	require.NoError(f, f.client.Table("restored").Purge(f.Context()))
+}
 
-		backupID := f.listObjects(completeDirectory)[0].Name[len(completeDirectory):]
-		f.restoreRows("restored", RestoreOptions{ID: backupID})
-		options := RestoreOptions{ID: backupID, At: unread.instant, MayReplaceRows: true}
-		require.Equal(f, unread.rows, f.restoreRows("restored", options))
-		options.ShouldGrant = true
-		f.requireRestoreFailure("restored", options, "omit --grants")
+// undoChangeWithoutFollower returns a state whose owner no segment has.
+func (f fixture) undoChangeWithoutFollower() tableState {
+	f.setOwner("billing")
+	f.coverPastInstants()
+	unread := f.setOwner("grid")
+	f.setOwner("billing")
+	f.coverPastInstants()
+	return unread
+}
+
+// convertToRelease5 removes what release 0.5.0 did not write.
+func (f fixture) convertToRelease5() {
+	f.rewriteManifests(func(manifest *pb.BackupManifest) { manifest.ClusterVersion, manifest.Table.LastGrantChange = 0, nil })
+	f.rewriteSegmentHeaders(func(header *segmentHeader) {
+		header.Definition = &tableDefinition{Grants: header.Definition.Grants, Attributes: header.Definition.Attributes, Watermark: header.Definition.Watermark}
 	})
 }
 
-func TestSegmentsOfRelease5RestoreAnInstantBetweenEqualDefinitions(t *testing.T) {
+func TestInstantWithAttributesAndGrantsThatNoFollowerReadIsExactOrRefused(t *testing.T) {
+	for name, convert := range map[string]func(fixture){"this release": func(fixture) {}, "release 0.5.0": fixture.convertToRelease5} {
+		t.Run(name, func(t *testing.T) {
+			runWithRetention(t, time.Hour, func(f fixture) {
+				unread := f.undoChangeWithoutFollower()
+				convert(f)
+				f.requireOwnerAttribute(unread, "grid")
+				f.requireRestoreFailure("refused", RestoreOptions{At: unread.instant, ShouldGrant: true}, "omit --grants")
+
+				standby := startCluster(f.T, f.store)
+				standby.requireRestoreFailure("restored", RestoreOptions{At: unread.instant}, "the table's attributes at")
+				backupID := f.listObjects(completeDirectory)[0].Name[len(completeDirectory):]
+				standby.restoreRows("restored", RestoreOptions{ID: backupID})
+				options := RestoreOptions{ID: backupID, At: unread.instant, MayReplaceRows: true}
+				require.Equal(f, unread.rows, standby.restoreRows("restored", options))
+				options.ShouldGrant = true
+				standby.requireRestoreFailure("restored", options, "omit --grants")
+			})
+		})
+	}
+}
+
+func TestLaterSegmentDecidesTheAttributesOfSegmentsOfRelease5(t *testing.T) {
 	runWithRetention(t, time.Hour, func(f fixture) {
-		f.setOwner("billing")
-		f.coverPastInstants()
+		unread := f.undoChangeWithoutFollower()
 		unchanged := f.changeRows(0)
 		f.coverPastInstants()
-		beforeChange := f.changeRows(1)
-		f.setOwner("grid")
 		f.coverPastInstants()
-		f.rewriteSegmentHeaders(func(header *segmentHeader) {
-			header.Definition.LastAttributeChange, header.Definition.LastGrantChange = lastChange{}, lastChange{}
-		})
-		f.requireOwner(unchanged, "billing", client.RightRead)
-		_, err := Restore(f.Context(), f.client, "refused", f.store, RestoreOptions{At: beforeChange.instant})
-		require.ErrorIs(f, err, pointintime.ErrNotCovered)
+		f.convertToRelease5()
+		f.coverPastInstants()
+		standby := startCluster(f.T, f.store)
+		standby.requireRestoreFailure("restored", RestoreOptions{At: unread.instant}, "the table's attributes at")
+		standby.requireOwnerAttribute(unchanged, "billing")
+	})
+}
+
+func TestGrantsBeforeClusterVersion4AreRefused(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		unread := f.undoChangeWithoutFollower()
+		f.rewriteManifests(func(manifest *pb.BackupManifest) { manifest.ClusterVersion, manifest.Table.LastGrantChange = 3, nil })
+		f.rewriteSegmentHeaders(func(header *segmentHeader) { header.Definition.LastGrantChange = lastChange{} })
+		f.requireRestoreFailure("refused", RestoreOptions{At: unread.instant, ShouldGrant: true}, "omit --grants")
 	})
 }

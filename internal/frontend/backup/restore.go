@@ -196,7 +196,7 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		return fmt.Errorf("%v has no backup of table %q; to replace its rows by those of table %q, pass --backup %s for its latest state, or pass --backup %s for that backup",
 			j.store, tableName, definition.Name, formatSource(j.manifest.ClusterId, definition.Name), formatID(j.manifest))
 	}
-	if err := j.replay.checkDefinition(formatID(j.manifest), !exists, options.ShouldGrant); err != nil {
+	if err := j.checkDefinition(ctx, !exists, options.ShouldGrant); err != nil {
 		return err
 	}
 	importedName := tableName

@@ -74,6 +74,16 @@ var backupMutants = []mutant{
 		"frontend/backup", "NoFollowerRead",
 	},
 	{
+		"a restore takes no attributes from a segment without last changes",
+		"frontend/backup/definition.go", "read == nil || !read.HasLastChanges", "read == nil",
+		"frontend/backup", "LaterSegmentDecides",
+	},
+	{
+		"a restore takes no grants from a table that may not have recorded their changes",
+		"frontend/backup/definition.go", "baseVersion >= clusterversion.V4", "true",
+		"frontend/backup", "GrantsBeforeClusterVersion4",
+	},
+	{
 		"an upload has a checksum",
 		"protocol/objectstore/bucket.go", ", ContentMD5: encodeMD5(contentMD5)", "",
 		"protocol/objectstore", "DamagedUpload",
