@@ -9,6 +9,7 @@ type Mutation struct {
 	key           []byte
 	id            row.RequestID
 	hasSharedID   bool
+	sharedTableID uint64
 	observeID     func(row.RequestID) error
 	mutation      row.Mutation
 	isInElse      bool

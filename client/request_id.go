@@ -70,6 +70,8 @@ type writeState struct {
 	isCallerID bool
 	// isSharedID is set with isCallerID if id is unique, and other processes may send it too.
 	isSharedID bool
+	// sharedTableID, unless zero, is the table to which those processes send it.
+	sharedTableID uint64
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
 	mayHaveApplied bool
 	// identity is that of the latest attempt that failed.
@@ -80,7 +82,8 @@ type writeState struct {
 // only the dropped table knew whether the write had applied.
 // A nil writeState is a read.
 func (w *writeState) checkTarget(target clientrpc.Target) error {
-	if w != nil && w.mayHaveApplied && getTableIdentity(target) != w.identity {
+	// A table with a lower id than sharedTableID is a dropped one, whose refusal updates the cached route.
+	if w != nil && (w.mayHaveApplied && getTableIdentity(target) != w.identity || w.sharedTableID != 0 && target.TableID > w.sharedTableID) {
 		return errTableReplaced
 	}
 	return nil

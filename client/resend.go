@@ -1,11 +1,18 @@
 package client
 
-import "github.com/kobalt-grid/regiondb/internal/protocol/row"
+import (
+	"context"
 
-func (extensions) IssueRequestID(t *Table) row.RequestID { return t.client.requestIDs.issueID() }
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
 
-func (extensions) WithSharedID(m *Mutation, id row.RequestID) *Mutation {
-	m.id, m.hasSharedID = id, true
+func (extensions) IssueRequestID(t *Table, ctx context.Context, key []byte) (_ row.RequestID, tableID uint64, _ error) {
+	found, err := t.findRoute(ctx, key)
+	return t.client.requestIDs.issueID(), found.target.TableID, t.wrapError("locate row", key, err)
+}
+
+func (extensions) WithSharedID(m *Mutation, id row.RequestID, tableID uint64) *Mutation {
+	m.id, m.hasSharedID, m.sharedTableID = id, true, tableID
 	return m
 }
 

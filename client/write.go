@@ -36,7 +36,7 @@ func (t *Table) Mutate(ctx context.Context, mutation *Mutation) (Result, error) 
 }
 
 func (m *Mutation) newWriteState() writeState {
-	return writeState{id: m.id, observeID: m.observeID, isCallerID: !m.id.IsZero(), isSharedID: m.hasSharedID}
+	return writeState{id: m.id, observeID: m.observeID, isCallerID: !m.id.IsZero(), isSharedID: m.hasSharedID, sharedTableID: m.sharedTableID}
 }
 
 // decodeResult converts the reply or the error of a mutation of key.

@@ -17,13 +17,14 @@ L39 proves that no rule by content is right. The proof overlooked that the Go an
 | Sent only once, or with tokens | Unless the caller is direct, the write follows the confirmation of the headers, after which a proxy cannot make gRPC repeat it. |
 | Any other | Records, or a refusal. |
 
-The cookie holds a request id from the gateway's estimate of cluster time, and three counts of entries. The gateway stores nothing.
+The cookie holds a request id from the gateway's estimate of cluster time, three counts of entries, and the id of the table. The gateway stores nothing.
 
 ## What the first design missed
 
 - **The Go client changed.** We had read that 1.60.1 retries like 1.58.0. From 1.59 it resends no aggregate input or server timestamp, even with `RetryInfo`, and resends the rest of such a batch alone. On its caller's own connection it does not name its release. A handshake fails every addition of the new release, and applying the first attempt doubles those of the old one. A cookie in the headers suits both. Behind an HTTP/2 proxy nothing confirms that the client has it, so there the handshake stays, and its error names the remedy.
 - **Parts of a batch.** The gateway returns no retryable entry: it fails the whole call with `Unknown` and `RetryInfo`. The ids are numbered by class of entry, so they survive the new Go client's narrowing. Any other part gets `Unknown`.
 - **Refusals.** A refusal of one attempt says nothing about another, which may apply later. `Unknown` for each would hide a missing family or a full disk. So the gateway sends the refused id again with an empty mutation: the region returns the earlier result, or stores the id and never applies the write. The row's later entries wait for that. A caller without the right or the table cannot do so, and the handshake checks those two, at most once a second while writes succeed.
+- **A table that is created again.** It does not know the ids, so a resend applied there too. The attempt now gets `Unknown`, as a native one does.
 - **Java's backoff.** It doubles the last delay, so a `RetryInfo` of zero would remove its backoff for the rest of the call. It gets 1 ms.
 - **Memory of ids.** Ids that are hashes of tokens take an entry each in a region. Consecutive ones share a bitmap, as in a native batch.
 
@@ -35,7 +36,7 @@ The cookie holds a request id from the gateway's estimate of cluster time, and t
 
 ## Costs
 
-An outage beyond the retry window ends a write with `Unknown`, where 0.5.0 went on retrying. A program that repeats a timed-out call itself now writes twice, as it asks to. A resend to a table that was dropped and created again in between applies to the new table.
+An outage beyond the retry window ends a write with `Unknown`, where 0.5.0 went on retrying. A program that repeats a timed-out call itself now writes twice, as it asks to. A record has no table id, so the resend of a client without cookies can reach a table that was created again during its call.
 
 ## Measurements
 

@@ -167,6 +167,7 @@ func (s *adminService) DeleteTable(ctx context.Context, request *adminpb.DeleteT
 	if err := checkUnprotected(definition); err != nil {
 		return nil, err
 	}
+	defer s.writeTimes.Clear() // The next cookie must not get this table's id from a cached route.
 	return &emptypb.Empty{}, table.Drop(ctx)
 }
 

@@ -65,6 +65,8 @@ type cookie struct {
 	// The request ids of the entries ascend from firstID, class by class, so that a region stores them as a bitmap.
 	firstID     row.RequestID
 	entryCounts [entryClassCount]uint32
+	// tableID keeps a resend from a later table with the same name, which does not know the ids.
+	tableID uint64
 }
 
 func countEntries(sources []rowWrite) (entryCounts [entryClassCount]uint32) {
@@ -79,15 +81,15 @@ func (c cookie) String() string {
 	for _, count := range c.entryCounts {
 		encoded = binary.BigEndian.AppendUint32(encoded, count)
 	}
-	return hex.EncodeToString(encoded)
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(encoded, c.tableID))
 }
 
 func parseCookie(text string) (parsed cookie, _ error) {
 	encoded, err := hex.DecodeString(text)
-	if err != nil || len(encoded) != row.RequestIDBytes+4*len(parsed.entryCounts) || row.RequestID(encoded).GetIssueTime() <= 0 {
+	if err != nil || len(encoded) != row.RequestIDBytes+4*len(parsed.entryCounts)+8 || row.RequestID(encoded).GetIssueTime() <= 0 {
 		return parsed, newInvalidError("header %s is %.64q, expected a value from a gateway", cookieHeader, text)
 	}
-	parsed.firstID = row.RequestID(encoded)
+	parsed.firstID, parsed.tableID = row.RequestID(encoded), binary.BigEndian.Uint64(encoded[len(encoded)-8:])
 	for class := range parsed.entryCounts {
 		parsed.entryCounts[class] = binary.BigEndian.Uint32(encoded[row.RequestIDBytes+4*class:])
 	}
@@ -132,7 +134,11 @@ func (s *Server) getCookie(ctx context.Context, table openedTable, sources []row
 	if err := s.checkWriteRight(ctx, table, sources[0].GetRowKey()); err != nil {
 		return cookie{}, err
 	}
-	issued := cookie{extension.IssueRequestID(table.Table), countEntries(sources)}
+	firstID, tableID, err := extension.IssueRequestID(table.Table, ctx, sources[0].GetRowKey())
+	if err != nil {
+		return cookie{}, err
+	}
+	issued := cookie{firstID, countEntries(sources), tableID}
 	fields := metadata.Pairs(cookieHeader, issued.String())
 	if protection == protectedByHeaderCookie {
 		return issued, cmp.Or(grpc.SetHeader(ctx, fields), confirmHeaders(ctx))

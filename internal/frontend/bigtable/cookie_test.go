@@ -3,10 +3,13 @@ package bigtable
 import (
 	"context"
 	"encoding/base64"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -150,6 +153,20 @@ func TestPartlyUnavailableBatchIsRepeatedAsAWhole(t *testing.T) {
 	})
 }
 
+// An entry that failed by itself would be resent alone, and then get no request id.
+func TestFailedGranularityLookupFailsAWholeBatch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		entries := formatEntry("k1", putText) + formatEntry("k2", `mutations { set_cell { family_name: "a" timestamp_micros: 1 } }`)
+		ctx, caller := f.fetchCookie(t, entries), f.dialBalancedGateway("first")
+		f.Fabric.Partition([]string{"first"}, slices.Concat(slices.Collect(maps.Keys(f.Servers)), slices.Collect(maps.Keys(f.Coordinators))))
+		time.AfterFunc(client.DefaultTimeout+time.Second, f.Fabric.Heal)
+		_, err := caller.mutateRows(ctx, entries)
+		require.Equal(t, codes.Unknown, status.Code(err))
+		require.True(t, hasRetryInfo(err))
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
 func TestOverloadedGatewayAnswersACookieWithUnknown(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		ctx := f.fetchCookie(t, formatEntry("k1", putText))
@@ -243,6 +260,29 @@ func TestMissingRightOrTableIsUnknownOnlyWithACookie(t *testing.T) {
 	})
 }
 
+func TestCookieAppliesToNoLaterTableWithTheSameName(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		entries, other := formatEntry("k2", putText)+formatEntry("k7", putText), f.dialBalancedGateway("other")
+		require.NoError(t, other.mutateRow(other.fetchCookie(t, formatEntry("k1", putText)), "k1", putText)) // It caches the routes.
+		rowContext, batchContext := f.fetchCookie(t, formatEntry("k1", putText)), f.fetchCookie(t, entries)
+		require.NoError(t, f.mutateRow(rowContext, "k1", putText))
+		require.NoError(t, getError(f.mutateRows(batchContext, entries)))
+		info, err := f.native.Describe(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, getError(f.admin.DeleteTable(t.Context(), &adminpb.DeleteTableRequest{Name: tableName})))
+		require.NoError(t, f.adapter.getOwnClient().CreateTable(t.Context(), client.TableSpec{Name: tableID, Families: info.Families}))
+
+		newContext := f.fetchCookie(t, formatEntry("k3", putText))
+		require.NoError(t, other.mutateRow(newContext, "k3", putText), "a new call reaches the new table, also from a stale route")
+		f.deleteWrittenRow("k3")
+		requireStatus(t, codes.Unknown, "created again", f.mutateRow(rowContext, "k1", putText))
+		entryCodes, err := f.mutateRows(batchContext, entries)
+		require.NoError(t, err)
+		require.Equal(t, []int32{int32(codes.Unknown), int32(codes.Unknown)}, entryCodes)
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
 func TestJavaClientGetsACookieForAServerTimestamp(t *testing.T) {
 	write := parseMessage[bigtablepb.MutateRowRequest]("mutations %s", formatSetCell("1"))
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "grpc-java-netty/1.71.0", featuresHeader, featuresOfJava))
@@ -289,8 +329,8 @@ func TestProxiedGoClientThatNamesItsReleaseSendsAnAggregateInputOnce(t *testing.
 }
 
 func FuzzParseCookie(f *testing.F) {
-	f.Add("0006000000000000ffffffffffffffff000000030000000000000001")
-	f.Add("00000000000000000000000000000001000000010000000000000000")
+	f.Add("0006000000000000ffffffffffffffff0000000300000000000000010000000000000007")
+	f.Add("000000000000000000000000000000010000000100000000000000000000000000000007")
 	f.Add("-")
 	f.Fuzz(func(t *testing.T, text string) {
 		parsed, err := parseCookie(text)

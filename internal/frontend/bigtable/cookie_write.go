@@ -45,7 +45,7 @@ func newEmptyMutation(key []byte) *client.Mutation {
 func (s *Server) applyCookieWrites(ctx context.Context, table openedTable, writes []*entryWrite) error {
 	for _, write := range writes {
 		if !hasToken(write.source) {
-			extension.WithSharedID(write.Mutation, write.cookieID)
+			extension.WithSharedID(write.Mutation, write.cookieID, write.cookieTableID)
 		}
 	}
 	for remaining := writes; len(remaining) > 0; {
@@ -96,7 +96,7 @@ func (t openedTable) sendCookieWrites(ctx context.Context, writes []*entryWrite)
 // It sends each id with an empty mutation. The region answers with the write's result, or never applies that write.
 func (t openedTable) cancelRequestIDs(ctx context.Context, refused []*entryWrite) {
 	for _, write := range refused {
-		write.Mutation = extension.WithSharedID(newEmptyMutation(write.source.GetRowKey()), write.cookieID)
+		write.Mutation = extension.WithSharedID(newEmptyMutation(write.source.GetRowKey()), write.cookieID, write.cookieTableID)
 	}
 	for index, result := range t.mutateRows(ctx, refused) {
 		switch write := refused[index]; {

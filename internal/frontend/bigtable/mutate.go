@@ -29,8 +29,9 @@ var errOvertakenEntry = errors.New("a retry would follow a later entry of the sa
 type entryWrite struct {
 	pending.Write
 	source rowWrite
-	// cookieID is the request id that the cookie of the call gives the write.
-	cookieID row.RequestID
+	// cookieID is the request id that the cookie of the call gives the write, in the table with cookieTableID.
+	cookieID      row.RequestID
+	cookieTableID uint64
 	// hasBatchID is set if that id is one of a sequence.
 	hasBatchID bool
 }
@@ -132,6 +133,7 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 func (s *Server) applyWrites(ctx context.Context, request dataRequest, sources []rowWrite) ([]entryWrite, error) {
 	protection := selectProtection(ctx, request, sources)
 	table, err := s.openTable(ctx, request)
+	var current cookie
 	var cookieIDs []row.RequestID
 	switch {
 	case protection == protectedByRecords:
@@ -142,7 +144,6 @@ func (s *Server) applyWrites(ctx context.Context, request dataRequest, sources [
 	case protection == protectedByCaller:
 		err = s.preventRepetition(ctx)
 	default:
-		var current cookie
 		if current, err = s.getCookie(ctx, table, sources, protection); err == nil {
 			cookieIDs, err = current.listRequestIDs(sources)
 		}
@@ -151,7 +152,7 @@ func (s *Server) applyWrites(ctx context.Context, request dataRequest, sources [
 	for index := 0; index < len(sources) && err == nil; index++ {
 		write := &writes[index]
 		if write.source = sources[index]; cookieIDs != nil {
-			write.cookieID, write.hasBatchID = cookieIDs[index], isBatchRequest(request)
+			write.cookieID, write.cookieTableID, write.hasBatchID = cookieIDs[index], current.tableID, isBatchRequest(request)
 		}
 		if write.Mutation, write.Err = table.convertWrite(write.source); write.Err == nil {
 			validWrites = append(validWrites, write)

@@ -5,8 +5,13 @@ func init() { mutants = append(mutants, proxyMutants...) }
 var proxyMutants = []mutant{
 	{
 		"cookie: each attempt takes its request ids from the cookie",
-		"frontend/bigtable/cookie_write.go", `extension.WithSharedID(write.Mutation, write.cookieID)`, `_ = write`,
+		"frontend/bigtable/cookie_write.go", `extension.WithSharedID(write.Mutation, write.cookieID, write.cookieTableID)`, `_ = write`,
 		"frontend/bigtable", "AttemptsWithOneCookieApplyOnce",
+	},
+	{
+		"cookie: an attempt is not sent to a later table with the same name",
+		"frontend/bigtable/cookie.go", `countEntries(sources), tableID}`, `countEntries(sources), 0 * tableID}`,
+		"frontend/bigtable", "NoLaterTableWithTheSameName",
 	},
 	{
 		"cookie: a part of a class of entries gets no ids",

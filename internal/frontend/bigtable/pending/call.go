@@ -256,7 +256,7 @@ func (t *Tracker) addWrite(write *Write) (err error) {
 		// Equal writes take the records in turn.
 		t.unconfirmed[write.Digest] = append(matches[1:], matches[0])
 		write.IsMatched, write.IsWithheld, write.matchedID = true, !matches[0].hasIssuedID(), matches[0].getID()
-		extension.WithSharedID(write.Mutation, write.matchedID)
+		extension.WithSharedID(write.Mutation, write.matchedID, 0)
 		return nil
 	}
 	var content record
