@@ -8,18 +8,21 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/cookiecall"
 )
 
 const family = "m"
 
-// tableClient implements driver.Client. It leaves all retries to the gateway.
+// tableClient implements driver.Client. It repeats a call only if the gateway asks for that, as it does to give a write its cookie.
 type tableClient struct {
 	// loader is native. It loads the table and deletes ranges, which Bigtable does only by prefix.
 	loader     driver.Client
@@ -67,7 +70,7 @@ func (c *tableClient) readRows(ctx context.Context, request *bigtablepb.ReadRows
 	request.TableName, request.Filter = c.tableName, selectColumns(columns)
 	var key []byte
 	var cells []driver.Cell
-	stream, err := c.stub.ReadRows(c.addHeaders(ctx), request)
+	stream, err := c.stub.ReadRows(new(cookiecall.Cookies).AddHeaders(c.addHeaders(ctx)), request)
 	return receiveResponses(stream, err, func(response *bigtablepb.ReadRowsResponse) {
 		for _, chunk := range response.Chunks {
 			if len(cells) == 0 {
@@ -109,37 +112,56 @@ func (c *tableClient) Scan(ctx context.Context, scan driver.Scan, visit driver.R
 	}, scan.Columns, visit)
 }
 
-func convertCells(cells []driver.Cell) (mutations []*bigtablepb.Mutation) {
-	const serverTimestamp = -1
+func convertCells(cells []driver.Cell, timestamp int64) (mutations []*bigtablepb.Mutation) {
 	if len(cells) == 0 {
 		return []*bigtablepb.Mutation{{Mutation: &bigtablepb.Mutation_DeleteFromRow_{DeleteFromRow: &bigtablepb.Mutation_DeleteFromRow{}}}}
 	}
 	for _, cell := range cells {
 		mutations = append(mutations, &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: &bigtablepb.Mutation_SetCell{
-			FamilyName: family, ColumnQualifier: cell.Qualifier, TimestampMicros: serverTimestamp, Value: cell.Value,
+			FamilyName: family, ColumnQualifier: cell.Qualifier, TimestampMicros: timestamp, Value: cell.Value,
 		}}})
 	}
 	return mutations
 }
 
-func (c *tableClient) Write(ctx context.Context, sources []driver.Mutation) error {
+// repeatAttempts makes a call as Google's Go client does.
+func (c *tableClient) repeatAttempts(ctx context.Context, attempt func(context.Context, ...grpc.CallOption) error) error {
 	ctx = c.addHeaders(ctx)
+	var cookies cookiecall.Cookies
+	for {
+		var header, trailer metadata.MD
+		err := attempt(cookies.AddHeaders(ctx), grpc.Header(&header), grpc.Trailer(&trailer))
+		if delay, mayRetry := cookiecall.GetRetryDelay(err); !mayRetry || delay > 0 && !clock.Sleep(ctx, delay) {
+			return err
+		}
+		cookies.StoreCookies(header, trailer)
+	}
+}
+
+// Write dates its cells as bigtable.Now does. Each row has one generator, and so one clock.
+func (c *tableClient) Write(ctx context.Context, sources []driver.Mutation) error {
+	timestamp := time.Now().Truncate(time.Millisecond).UnixMicro()
 	if len(sources) == 1 {
-		_, err := c.stub.MutateRow(ctx, &bigtablepb.MutateRowRequest{TableName: c.tableName, RowKey: sources[0].Key, Mutations: convertCells(sources[0].Cells)})
-		return err
+		request := &bigtablepb.MutateRowRequest{TableName: c.tableName, RowKey: sources[0].Key, Mutations: convertCells(sources[0].Cells, timestamp)}
+		return c.repeatAttempts(ctx, func(ctx context.Context, options ...grpc.CallOption) error {
+			_, err := c.stub.MutateRow(ctx, request, options...)
+			return err
+		})
 	}
 	request := &bigtablepb.MutateRowsRequest{TableName: c.tableName}
 	for _, source := range sources {
-		request.Entries = append(request.Entries, &bigtablepb.MutateRowsRequest_Entry{RowKey: source.Key, Mutations: convertCells(source.Cells)})
+		request.Entries = append(request.Entries, &bigtablepb.MutateRowsRequest_Entry{RowKey: source.Key, Mutations: convertCells(source.Cells, timestamp)})
 	}
-	var entryErr error
-	stream, err := c.stub.MutateRows(ctx, request)
-	err = receiveResponses(stream, err, func(response *bigtablepb.MutateRowsResponse) {
-		for _, entry := range response.Entries {
-			entryErr = cmp.Or(entryErr, status.ErrorProto(entry.Status))
-		}
+	return c.repeatAttempts(ctx, func(ctx context.Context, options ...grpc.CallOption) error {
+		var entryErr error
+		stream, err := c.stub.MutateRows(ctx, request, options...)
+		err = receiveResponses(stream, err, func(response *bigtablepb.MutateRowsResponse) {
+			for _, entry := range response.Entries {
+				entryErr = cmp.Or(entryErr, status.ErrorProto(entry.Status))
+			}
+		})
+		return cmp.Or(err, entryErr)
 	})
-	return cmp.Or(err, entryErr)
 }
 
 // WriteUnsynced implements driver.UnsyncedWriter, so that the table is loaded natively. It does sync.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/testing/cookiecall"
 )
 
 const (
@@ -40,9 +41,10 @@ var googleRetryCodes = []codes.Code{codes.Unavailable, codes.Aborted, codes.Dead
 // bigtableCaller trusts the statuses, so that the history checks them: a write
 // that the gateway answers with Unavailable is recorded as not applied.
 type bigtableCaller struct {
-	// usesGoogleRetries selects the behavior of Google's clients without cookies: no tokens, and a
-	// resend even if the write may have applied.
+	// usesGoogleRetries selects the behavior of Google's clients: no tokens, and a resend even if the write may have applied.
 	usesGoogleRetries bool
+	// usesCookies is set for Go's and Java's, which also obey RetryInfo. isProxied makes the gateway require a cookie for every write.
+	usesCookies, isProxied bool
 	// hasAttemptTimeout is set for all of them but Go's.
 	hasAttemptTimeout bool
 	connection        *grpc.ClientConn
@@ -65,7 +67,7 @@ func (c addressedCredentials) ClientHandshake(ctx context.Context, _ string, raw
 	return c.TransportCredentials.ClientHandshake(ctx, c.serverName, raw)
 }
 
-// dialBigtable gives tokens to the clients whose connections fail.
+// dialBigtable gives the clients these behaviors in turn: Go's, tokens, Python's, and Java's behind a proxy. Each second one's connections fail.
 func dialBigtable(config client.Config, address string, clientIndex int) (*bigtableCaller, error) {
 	security := insecure.NewCredentials()
 	if config.TLS != nil {
@@ -74,7 +76,10 @@ func dialBigtable(config client.Config, address string, clientIndex int) (*bigta
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(security), grpc.WithContextDialer(config.Network.Dial),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: attemptPause, Multiplier: 2, MaxDelay: time.Second}, MinConnectTimeout: attemptTimeout}))
-	return &bigtableCaller{usesGoogleRetries: !hasLossyNetwork(clientIndex), hasAttemptTimeout: clientIndex%4 != 0, connection: connection}, err
+	behavior := clientIndex % 4
+	return &bigtableCaller{
+		usesGoogleRetries: behavior != 1, usesCookies: behavior == 0 || behavior == 3, isProxied: behavior == 3, hasAttemptTimeout: behavior != 0, connection: connection,
+	}, err
 }
 
 // issueToken returns nil for a caller that behaves like Google's clients.
@@ -90,10 +95,15 @@ type attemptFunc func(ctx context.Context, stub bigtablepb.BigtableClient, optio
 
 // repeatAttempts returns an error of the kinds of package client.
 func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempotent bool, attempt attemptFunc) error {
+	if c.isProxied {
+		ctx = metadata.AppendToOutgoingContext(ctx, "via", "2.0 proxy")
+	}
+	var cookies cookiecall.Cookies
 	for unknownCount := 0; ; {
-		mayHaveApplied, err := c.makeAttempt(ctx, attempt)
+		mayHaveApplied, err := c.makeAttempt(ctx, &cookies, attempt)
 		failure, isStatus := status.FromError(err)
-		mayRetry, isUnknown := slices.Contains(googleRetryCodes, failure.Code()), isWrite && mayHaveApplied
+		retryDelay, hasRetryInfo := cookiecall.GetRetryDelay(err)
+		mayRetry, isUnknown := slices.Contains(googleRetryCodes, failure.Code()) || hasRetryInfo, isWrite && mayHaveApplied
 		if err == nil || !isStatus || !isUnknown && !mayRetry && failure.Code() != codes.Canceled {
 			return err
 		}
@@ -105,7 +115,10 @@ func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempote
 		} else {
 			mayRetry = unknownCount == 0 || isIdempotent && unknownCount < maxUnknownCount
 		}
-		if mayRetry && clock.Sleep(ctx, attemptPause) {
+		if !hasRetryInfo {
+			retryDelay = attemptPause
+		}
+		if mayRetry && clock.Sleep(ctx, retryDelay) {
 			continue
 		}
 		if unknownCount > 0 {
@@ -115,15 +128,19 @@ func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempote
 	}
 }
 
-func (c *bigtableCaller) makeAttempt(ctx context.Context, attempt attemptFunc) (mayHaveApplied bool, err error) {
+func (c *bigtableCaller) makeAttempt(ctx context.Context, cookies *cookiecall.Cookies, attempt attemptFunc) (mayHaveApplied bool, err error) {
 	if c.hasAttemptTimeout {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 	}
-	var trailer metadata.MD
+	if c.usesCookies {
+		ctx = cookies.AddHeaders(ctx)
+	}
+	var header, trailer metadata.MD
 	var server peer.Peer
-	err = attempt(ctx, bigtablepb.NewBigtableClient(c.connection), grpc.Trailer(&trailer), grpc.Peer(&server))
+	err = attempt(ctx, bigtablepb.NewBigtableClient(c.connection), grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&server))
+	cookies.StoreCookies(header, trailer)
 	// A status without a trailer is gRPC's own, and one without a peer was not sent.
 	return status.Code(err) == codes.Unknown || len(trailer) == 0 && server.Addr != nil, err
 }

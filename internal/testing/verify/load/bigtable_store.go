@@ -18,6 +18,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
+const serverTimestamp = -1
+
 // bigtableStore is the Store of the Bigtable API.
 type bigtableStore struct {
 	// Store is native, and serves DeleteRange: Bigtable deletes only by prefix.
@@ -166,7 +168,8 @@ type pendingEntry struct {
 // sendEntries returns the entries that its error applies to. That error is Unknown
 // if that of any entry is.
 func (s *bigtableStore) sendEntries(ctx context.Context, stub bigtablepb.BigtableClient, pending []pendingEntry, options []grpc.CallOption) ([]pendingEntry, error) {
-	if entry := pending[0].entry; len(pending) == 1 {
+	// The gateway takes every caller here for Go's client, which never resends a MutateRow with a server timestamp.
+	if entry := pending[0].entry; len(pending) == 1 && (!s.usesCookies || !slices.ContainsFunc(entry.Mutations, hasServerTimestamp)) {
 		_, err := stub.MutateRow(ctx, &bigtablepb.MutateRowRequest{
 			TableName: s.tableName, RowKey: entry.RowKey, Mutations: entry.Mutations, Idempotency: entry.Idempotency,
 		}, options...)
@@ -193,6 +196,10 @@ func (s *bigtableStore) sendEntries(ctx context.Context, stub bigtablepb.Bigtabl
 		return pending, entryErr
 	}
 	return pending, err
+}
+
+func hasServerTimestamp(operation *bigtablepb.Mutation) bool {
+	return operation.GetSetCell().GetTimestampMicros() == serverTimestamp
 }
 
 func (s *bigtableStore) modifyRow(ctx context.Context, write Write) (reply Reply) {
@@ -273,6 +280,6 @@ func (s *bigtableStore) buildEntry(write Write) *bigtablepb.MutateRowsRequest_En
 
 func buildSetCell(family, qualifier string, mutation history.Mutation) *bigtablepb.Mutation {
 	return &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: &bigtablepb.Mutation_SetCell{
-		FamilyName: family, ColumnQualifier: []byte(qualifier), TimestampMicros: cmp.Or(mutation.Timestamp, -1), Value: padValue(mutation.Value),
+		FamilyName: family, ColumnQualifier: []byte(qualifier), TimestampMicros: cmp.Or(mutation.Timestamp, serverTimestamp), Value: padValue(mutation.Value),
 	}}}
 }
