@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The importer chose a reading where the input has several, and compared the input with neither the version limit nor a signed offset.
 
-**Fix.** Each is a refusal before the first write, which names its flag; see [the decision](import-refusals.md).
+**Fix.** Each is a refusal before the first write, which names its flag; see [the decision](import-refusals.md). Totals are also recognized in the key of a JSON or Parquet record, where pandas leaves them.
 
 **Test.** Those of `refusal_test.go`.
 

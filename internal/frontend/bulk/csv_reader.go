@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -19,9 +18,6 @@ import (
 )
 
 var errNotUTF8 = errors.New("text is not UTF-8; save the file as UTF-8, or pass --encoding, such as --encoding windows-1252")
-
-// totalsLabelPattern matches only texts that begin with G, S or T, which findTotalsLabel tests first.
-var totalsLabelPattern = regexp.MustCompile(`^(?i:(grand |sub-?)?totals?|sum|(gesamt)?summe|gesamt|totaal|totale|total général) ?:?$`)
 
 // csvReader reads one row per record below the header.
 type csvReader struct {
@@ -117,11 +113,8 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 		if err == nil {
 			result, err = r.mapper.buildRow(r.fields, r.line)
 		}
-		if label := r.findTotalsLabel(record, err != nil); label != "" && r.options.OnTotals == PolicySkip {
-			r.mapper.reportWarning(fmt.Sprintf("line %d begins with %q, and is not imported", r.line, label))
-			continue
-		} else if label != "" && r.options.OnTotals != PolicyImport {
-			err = fmt.Errorf("begins with %q, so it may hold totals; pass --on-totals %s, or --on-totals %s if it is a row", label, PolicySkip, PolicyImport)
+		if totalsErr := r.mapper.checkTotalsLabel(r.findTotalsLabel(record, err != nil), r.line); totalsErr != nil {
+			err = totalsErr
 		} else if err != nil && r.header.line > 0 && r.line == r.header.line+1 && !strings.ContainsAny(strings.Join(record, ""), "0123456789") {
 			err = fmt.Errorf("%w; if the line has units or continues the header, remove it, or pass --skip-bad-lines", err)
 		}
@@ -195,7 +188,7 @@ func (r *csvReader) hasKeyNames(record []string) (hasNames bool) {
 func (r *csvReader) findTotalsLabel(record []string, isInvalid bool) string {
 	index := slices.IndexFunc(record, func(text string) bool { return text != "" })
 	label := strings.TrimSpace(record[index])
-	if label == "" || !strings.Contains("TtSsGg", label[:1]) || !totalsLabelPattern.MatchString(label) || r.header.isOfExport() {
+	if !isTotalsLabel(label) || r.header.isOfExport() {
 		return ""
 	}
 	if isInvalid || slices.Contains(r.mapper.keyIndexes, index) {

@@ -40,7 +40,7 @@ type ImportOptions struct {
 	AllowsShortLines bool
 	// ShouldGenerateNames imports the CSV columns whose names are empty or repeated.
 	ShouldGenerateNames bool
-	// OnTotals applies to a CSV line that begins with a word such as Total, and OnHiddenFile to a file
+	// OnTotals applies to a line whose key begins with a word such as Total, and OnHiddenFile to a file
 	// of a data set whose path has a name that begins with . or _. The default is PolicyError.
 	OnTotals, OnHiddenFile string
 	// AcceptsExpiredCells and AcceptsDroppedVersions permit cells that their family's TTL or version limit hides.

@@ -88,5 +88,5 @@ func (r *jsonReader) convertLine(line *jsonLine) (client.Row, error) {
 			return client.Row{}, err
 		}
 	}
-	return r.mapper.buildRow(line.fields, r.lineNumber)
+	return r.mapper.buildUnorderedRow(line.fields, r.lineNumber)
 }

@@ -37,6 +37,7 @@ type recordMapper struct {
 	nullTexts         []string
 	hasWarnedOfNull   bool
 	ambiguousTime     string
+	onTotals          string
 	isIntervalEnd     bool
 	partitionColumns  []partitionColumn
 
@@ -60,7 +61,7 @@ type recordMapper struct {
 
 func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *recordMapper, err error) {
 	mapper = &recordMapper{
-		defaultFamily: options.Family, reportWarning: options.ReportWarning, nullTexts: options.NullTexts,
+		defaultFamily: options.Family, reportWarning: options.ReportWarning, nullTexts: options.NullTexts, onTotals: options.OnTotals,
 		ambiguousTime: options.AmbiguousTime, isIntervalEnd: options.IsIntervalEnd, partitionColumns: options.partitionColumns,
 	}
 	for _, family := range info.Families {

@@ -228,7 +228,7 @@ func (r *parquetReader) readRow() (result client.Row, line int, err error) {
 			r.fields = append(r.fields, field{text: string(r.formatValue(index)), isPresent: !r.values[index].IsNull()})
 		}
 		r.skipLine()
-		result, err = r.mapper.buildRow(r.fields, line)
+		result, err = r.mapper.buildUnorderedRow(r.fields, line)
 	} else {
 		result, err = r.readCells()
 	}

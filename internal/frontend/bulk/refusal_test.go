@@ -54,6 +54,20 @@ func TestLineOfTotalsNeedsPolicy(t *testing.T) {
 	requireOutcome(t, "register,id,x\nTotal,1,5\nTotal,,5", ImportOptions{OnTotals: PolicySkip}, "1 m:register=Total m:x=5")
 }
 
+func TestTotalsInJSONAndParquetNeedPolicy(t *testing.T) {
+	type reading struct {
+		ID string `parquet:"id"`
+		X  int64  `parquet:"x"`
+	}
+	for _, input := range []string{
+		`{"x":1,"id":"A"}` + "\n" + `{"x":1,"id":"Total"}`, `[{"id":"A","x":1},{"id":"Total","x":1}]`, buildParquet(t, reading{"A", 1}, reading{"Total", 1}),
+	} {
+		requireOutcome(t, input, ImportOptions{}, "error: --on-totals")
+		requireOutcome(t, input, ImportOptions{OnTotals: PolicySkip}, "A m:x=1")
+		requireOutcome(t, input, ImportOptions{OnTotals: PolicyImport}, "A m:x=1|Total m:x=1")
+	}
+}
+
 func TestValueOfUnnamedColumnNeedsOption(t *testing.T) {
 	for _, input := range []string{"id,x,\nA,17,5", "id,x,x\nA,1,2", ",id,x\n0,A,1"} {
 		requireOutcome(t, input, ImportOptions{ShouldSkipBadLines: true}, "error: --generate-names")

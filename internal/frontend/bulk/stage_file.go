@@ -148,7 +148,9 @@ func (f *fileStager) stageLine() error {
 	transition := &f.mapper.transition
 	transition.series = transition.series[:0]
 	next, line, err := f.reader.readRow()
-	if err != nil {
+	if errors.Is(err, errSkippedTotals) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if cause := cmp.Or(validateRow(next, f.hasMilliseconds), checkTimestampUnits(next.Cells, f.info.Families, f.startTime)); cause != nil {

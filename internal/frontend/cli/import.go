@@ -33,7 +33,7 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.BoolVar(&options.HasSingleHeader, "single-header", false, "read every CSV line below the header as a row, even if it resembles a header")
 	flags.BoolVar(&options.AllowsShortLines, "allow-short-lines", false, "read the fields that a CSV line lacks at its end as empty")
 	flags.BoolVar(&options.ShouldGenerateNames, "generate-names", false, "import CSV columns with an empty or repeated name, as column_4 or kwh_2")
-	flags.StringVar(&options.OnTotals, "on-totals", bulk.PolicyError, "`POLICY` for a CSV line that begins with a word such as Total: error, skip or import")
+	flags.StringVar(&options.OnTotals, "on-totals", bulk.PolicyError, "`POLICY` for a line that begins with a word such as Total: error, skip or import")
 	flags.StringVar(&options.OnHiddenFile, "on-hidden-file", bulk.PolicyError, "`POLICY` for names in a directory or archive that begin with . or _: error, skip or import")
 	flags.StringVar(&options.Encoding, "encoding", "", "`NAME` of the text encoding, such as windows-1252 (default UTF-8)")
 	flags.StringVar(&options.ZipNameEncoding, "zip-name-encoding", "", "`NAME` of the encoding of file names in a zip archive, such as cp850 or shift_jis")
