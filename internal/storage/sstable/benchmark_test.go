@@ -1,86 +1,166 @@
 package sstable_test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
+	"github.com/kobalt-grid/regiondb/internal/testing/rowsets"
 	"github.com/kobalt-grid/regiondb/internal/testing/sstabletest"
 )
 
-// BenchmarkFile measures the codecs: the file is in memory, and the cache is much
-// smaller than its blocks.
-func BenchmarkFile(b *testing.B) {
-	random := rand.New(rand.NewPCG(1, 1))
-	words := rand.NewZipf(random, 1.2, 2, 5000)
-	benchmarkFile(b, "integers", 8, func(column int) []byte {
-		return binary.BigEndian.AppendUint64(nil, uint64(column)*1e6+random.Uint64N(4000))
-	})
-	benchmarkFile(b, "sparse text", 30, func(int) (text []byte) {
-		if random.IntN(8) > 0 {
-			return nil
+var shapeRetention = merge.Retention{Schema: &pb.Schema{Families: []*pb.Family{{Name: rowsets.Family, MaxVersions: 3}}}}
+
+func newVersionWriter(file *sstabletest.File, version int) *sstable.Writer {
+	writer := sstable.NewWriter(file, 0)
+	if version == 3 {
+		writer.UseVersion3()
+	}
+	return writer
+}
+
+func writeDeltas(t testing.TB, writer *sstable.Writer, deltas []row.Delta) sstable.Properties {
+	for index := range deltas {
+		_ = writer.Add(&deltas[index]) // Finish returns the error.
+	}
+	properties, err := writer.Finish()
+	require.NoError(t, err)
+	return properties
+}
+
+func openWarmFile(t testing.TB, file *sstabletest.File, blocks *blockcache.Cache) *sstable.Reader {
+	source := file.Open(row.Range{}, blocks)
+	require.NoError(t, source.Warm(t.Context()))
+	return source
+}
+
+func readProcessorNanoseconds() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now)
+	return now.Nano()
+}
+
+// measureRows reports the processor time for each row that run counts, which other processes disturb less than the wall time.
+func measureRows(b *testing.B, name string, run func(page *row.PageBuilder) (rowCount int, err error)) {
+	b.Run(name, func(b *testing.B) {
+		var page row.PageBuilder
+		totalCount, start := 0, readProcessorNanoseconds()
+		for b.Loop() {
+			page.Reset(page.GetBuffer()[:0])
+			count, err := run(&page)
+			if err != nil {
+				b.Fatal(err)
+			}
+			totalCount += count
 		}
-		for range 1 + random.IntN(12) {
-			word := (words.Uint64() + 1) * 0x9e3779b97f4a7c15
-			text = fmt.Appendf(text, "%x ", word>>(32+word%20))
-		}
-		return text
+		b.ReportMetric(float64(readProcessorNanoseconds()-start)/float64(totalCount), "cpu-ns/row")
 	})
 }
 
-// benchmarkFile omits the columns for which drawValue returns nil.
-func benchmarkFile(b *testing.B, name string, columnCount int, drawValue func(column int) []byte) {
-	const rowCount = 200_000
-	deltas := make([]row.Delta, rowCount)
-	for index := range deltas {
-		var builder row.Builder
-		for column := range columnCount {
-			if value := drawValue(column); value != nil {
-				builder.AddCell(&row.Cell{Family: []byte("f"), Qualifier: fmt.Appendf(nil, "c%02d", column), Timestamp: 1<<50 + 977*int64(index), Value: value})
-			}
-		}
-		builder.Build(formatKey(index), &deltas[index])
+// measureReads draws its keys from deltas. The first reads fill the cache.
+func measureReads(b *testing.B, prefix string, sources []merge.Source, deltas []row.Delta) {
+	var reader merge.Reader
+	query, keys, nextIndex := &merge.Query{Sources: sources, MayBlock: true, Retention: shapeRetention}, make([][]byte, 1<<16), 0
+	for index := range keys {
+		keys[index] = slices.Clone(deltas[rand.IntN(len(deltas))].Key)
 	}
-	var file sstabletest.File
-	writeRows := func() {
-		file.Reset()
-		writer := sstable.NewWriter(&file, 0)
-		for index := range deltas {
-			_ = writer.Add(&deltas[index]) // Finish returns the error.
-		}
-		_, err := writer.Finish()
+	drawKey := func() []byte {
+		nextIndex++
+		return keys[nextIndex%len(keys)]
+	}
+	for range min(len(keys), len(deltas)) {
+		_, err := reader.GetRow(query, drawKey())
 		require.NoError(b, err)
 	}
-	writeRows()
-	query := newQuery(file.Open(row.Range{}, blockcache.New(2<<20)))
-	var reader merge.Reader
-	var page row.PageBuilder
-	measure := func(operation string, run func() (rowCount int, err error)) {
-		b.Run(name+"/"+operation, func(b *testing.B) {
-			totalCount := 0
-			for b.Loop() {
-				page.Reset(page.GetBuffer()[:0])
-				count, err := run()
-				totalCount += count
-				if err != nil {
-					b.Fatal(err)
-				}
+	scanRows := func(keys row.Range, reverse bool, limits merge.Limits, page *row.PageBuilder) (int, error) {
+		_, _, err := reader.Scan(query, keys, reverse, limits, page)
+		return page.GetRowCount(), err
+	}
+	measureRows(b, prefix+"get", func(page *row.PageBuilder) (int, error) { return 1, reader.Get(query, drawKey(), page) })
+	measureRows(b, prefix+"latest", func(page *row.PageBuilder) (int, error) {
+		return scanRows(row.Range{End: drawKey()}, true, merge.Limits{RowCount: 1}, page)
+	})
+	measureRows(b, prefix+"short-scan", func(page *row.PageBuilder) (int, error) {
+		return scanRows(row.Range{Start: drawKey()}, false, merge.Limits{RowCount: 96}, page)
+	})
+	measureRows(b, prefix+"scan", func(page *row.PageBuilder) (int, error) {
+		return scanRows(row.Range{Start: drawKey()}, false, merge.Limits{}, page)
+	})
+}
+
+func measureCompaction(b *testing.B, sources []merge.Source, version int) {
+	var output sstabletest.File
+	measureRows(b, "compact", func(*row.PageBuilder) (int, error) {
+		output.Reset()
+		writer := newVersionWriter(&output, version)
+		if err := merge.Compact(b.Context(), sources, nil, shapeRetention, writer); err != nil {
+			return 0, err
+		}
+		properties, err := writer.Finish()
+		return int(properties.RowCount), err
+	})
+}
+
+// BenchmarkFile compares the versions of the format on one file in memory. The cache of the
+// uncached reads is much smaller than the file.
+func BenchmarkFile(b *testing.B) {
+	for _, shape := range rowsets.Shapes {
+		b.Run(shape, func(b *testing.B) {
+			deltas := rowsets.Generate(shape, 400_000)
+			for version := 3; version <= 4; version++ {
+				b.Run(fmt.Sprint("v", version), func(b *testing.B) {
+					var file sstabletest.File
+					writeRows := func(*row.PageBuilder) (int, error) {
+						file.Reset()
+						return int(writeDeltas(b, newVersionWriter(&file, version), deltas).RowCount), nil
+					}
+					_, _ = writeRows(nil)
+					blocks := blockcache.New(1 << 30)
+					sources := []merge.Source{openWarmFile(b, &file, blocks)}
+					b.Run("size", func(b *testing.B) {
+						b.ReportMetric(float64(file.Len())/float64(len(deltas)), "stored-bytes/row")
+						b.ReportMetric(float64(blocks.GetCounters().ReservedBytes)/float64(len(deltas)), "resident-bytes/row")
+					})
+					measureRows(b, "write", writeRows)
+					measureCompaction(b, sources, version)
+					measureReads(b, "", sources, deltas)
+					measureReads(b, "uncached-", []merge.Source{openWarmFile(b, &file, blockcache.New(2<<20))}, deltas)
+				})
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(totalCount), "ns/row")
-			b.ReportMetric(float64(file.Len())/rowCount, "stored-bytes/row")
 		})
 	}
-	measure("get", func() (int, error) { return 1, reader.Get(query, deltas[rand.IntN(rowCount)].Key, &page) })
-	measure("scan", func() (int, error) {
-		_, _, err := reader.Scan(query, row.Range{Start: deltas[rand.IntN(rowCount)].Key}, false, merge.Limits{}, &page)
-		return page.GetRowCount(), err
-	})
-	measure("write", func() (int, error) { writeRows(); return rowCount, nil })
+}
+
+// BenchmarkBacklog reads 32 unmerged flushes, each with a few consecutive readings of most meters.
+func BenchmarkBacklog(b *testing.B) {
+	const fileCount, readingCount = 32, 96
+	deltas := rowsets.Generate("one-day", 4000*readingCount)
+	flushes, random := make([][]row.Delta, fileCount), rand.New(rand.NewPCG(1, 1))
+	for index, delta := range deltas {
+		fileIndex := min((index%readingCount+random.IntN(3))*fileCount/readingCount, fileCount-1)
+		flushes[fileIndex] = append(flushes[fileIndex], delta)
+	}
+	for version := 3; version <= 4; version++ {
+		for _, cacheBytes := range []int64{1 << 30, 64 << 20} {
+			b.Run(fmt.Sprintf("cache-%dMiB/v%d", cacheBytes>>20, version), func(b *testing.B) {
+				blocks, sources := blockcache.New(cacheBytes), []merge.Source(nil)
+				for _, flushed := range slices.Backward(flushes) {
+					file := new(sstabletest.File)
+					writeDeltas(b, newVersionWriter(file, version), flushed)
+					sources = append(sources, openWarmFile(b, file, blocks))
+				}
+				measureCompaction(b, sources, version)
+				measureReads(b, "", sources, deltas)
+			})
+		}
+	}
 }

@@ -24,7 +24,7 @@ const (
 	// A file whose runs have minKeysPerLongRun keys on average has a Bloom filter only up to maxRunBloomKeyCount keys.
 	minKeysPerLongRun, maxRunBloomKeyCount = 32, 16 << 10
 	// A partition of runs ends at one of these. Another block's keys keep its count within 16 bits.
-	maxPartitionRunCount, maxRunPartitionKeyCount = 1024, 60 << 10
+	maxPartitionRunCount, maxRunPartitionKeyCount = 256, 60 << 10
 )
 
 // partitionWriter accumulates the index and the filters of a file. They are written
