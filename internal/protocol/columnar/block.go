@@ -26,13 +26,6 @@ const (
 	storedFlags = row.Complete | row.MultiVersion | row.MultiTimestamp
 )
 
-// The first byte of a column's header has these flags.
-const (
-	// hasFamily and hasOffsets are clear if the field is that of the previous column.
-	hasFamily = 1 << iota
-	hasOffsets
-)
-
 // Block is a view of one encoded block. It is not safe for concurrent use, and must not be copied.
 //
 // A method that fills an output takes the rows from start on, and they must be in the block.
@@ -47,6 +40,8 @@ type Block struct {
 	// Generation increases with each Reset, for callers that keep decoded vectors.
 	Generation uint64
 
+	// layout names all Columns.
+	layout     []byte
 	states     packedVector
 	timestamps vector
 	opaqueRows values
@@ -54,6 +49,8 @@ type Block struct {
 	ticks     []int64
 	tickStart int
 	value     []byte
+	// touchedSum keeps the compiler from removing the loads of touchRow.
+	touchedSum byte
 }
 
 // Column is one column of the plain rows of a block.
@@ -77,21 +74,18 @@ func (b *Block) Reset(data []byte) error {
 	b.states.readHeader(&input, b.count, plainVectorFlags)
 	b.timestamps.readHeader(&input, b.count, 0)
 	b.opaqueRows.readHeader(&input, b.count, &zeroVector, plainVectorFlags)
-	b.Columns = resizeSlice(b.Columns, input.readCount(0, MaxColumnCount))
-	var family []byte
+	b.layout, b.Columns = input.readBytes(), b.Columns[:0]
+	var names row.ColumnReader
 	codes, offsets := &zeroVector, &zeroVector
-	for index := range b.Columns {
-		column, flags := &b.Columns[index], input.readByte()
-		if flags&hasFamily != 0 {
-			family = input.readBytes()
-		}
-		column.block, column.Family, column.Qualifier = b, family, input.readBytes()
-		if flags&hasOffsets != 0 {
+	for names.Reset(b.layout); len(b.Columns) < MaxColumnCount && names.Next(); {
+		b.Columns = slices.Grow(b.Columns, 1)[:len(b.Columns)+1]
+		column := &b.Columns[len(b.Columns)-1]
+		column.block, column.Family, column.Qualifier = b, names.Column.Family, names.Column.Qualifier
+		if column.values.readHeader(&input, b.count, codes, 0)&hasOffsets != 0 {
 			column.offsets.readHeader(&input, b.count, plainVectorFlags)
 		} else {
 			column.offsets = *offsets
 		}
-		column.values.readHeader(&input, b.count, codes, 0)
 		codes, offsets = &column.codes, &column.offsets
 	}
 	err := input.finishSections("columnar block")
@@ -157,6 +151,15 @@ func IsPlainState(state int64) bool { return state&(StateOpaque|StateEmpty) == 0
 
 // HasUniformState reports whether all rows are known to have the same state.
 func (b *Block) HasUniformState() bool { return b.states.isConstant() }
+
+// touchRow starts the loads for the row at index together. The decoding of each vector would wait for its own.
+func (b *Block) touchRow(index int) {
+	sum := b.timestamps.touchElement(b.data, index)
+	for position := range b.Columns {
+		sum += b.Columns[position].numbers.touchElement(b.data, index)
+	}
+	b.touchedSum = sum
+}
 
 func (b *Block) decodeVector(source *vector, start int, output []int64) {
 	if source.flags&hasTickSlope == 0 || len(output) == 0 {

@@ -3,6 +3,7 @@ package columnar
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -71,7 +72,7 @@ func (f Format) writeHeader(output *sectionWriter) {
 func (f Format) AppendValue(buffer []byte, number int64) []byte {
 	switch f.Kind {
 	case KindInteger:
-		return binary.BigEndian.AppendUint64(buffer, uint64(number)<<(64-8*f.Length))[:len(buffer)+int(f.Length)]
+		return f.appendInteger(buffer, number)
 	case KindDecimal:
 		return f.appendDecimal(buffer, number)
 	case KindFloat:
@@ -79,6 +80,10 @@ func (f Format) AppendValue(buffer []byte, number int64) []byte {
 	default:
 		return buffer
 	}
+}
+
+func (f Format) appendInteger(buffer []byte, number int64) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(number)<<((64-8*f.Length)&63))[:len(buffer)+int(f.Length)]
 }
 
 func convertToFloatBits(number int64, scale uint8) uint64 {
@@ -89,6 +94,9 @@ func (f Format) appendDecimal(buffer []byte, number int64) []byte {
 	rest, scale := uint64(number), int(f.Scale)
 	if number < 0 {
 		buffer, rest = append(buffer, '-'), -rest
+	}
+	if rest < 1e8 && f.Length+f.Scale <= 8 {
+		return f.appendShortDecimal(buffer, spreadDigits(rest))
 	}
 	for scale > int(f.MinScale) && rest%10 == 0 {
 		rest, scale = rest/10, scale-1
@@ -108,6 +116,25 @@ func (f Format) appendDecimal(buffer []byte, number int64) []byte {
 	return buffer
 }
 
+// appendShortDecimal takes the result of spreadDigits, and has no loop whose length depends on it.
+func (f Format) appendShortDecimal(buffer []byte, digits uint64) []byte {
+	point := 8 - int(f.Scale)
+	start := min(bits.TrailingZeros64(digits)/8, point-int(f.Length))
+	scale := max(int(f.Scale)-bits.LeadingZeros64(digits)/8, int(f.MinScale))
+	digits += '0' * eachByte
+	buffer = append(binary.LittleEndian.AppendUint64(buffer, digits>>(8*start&63))[:len(buffer)+point-start], '.')
+	return binary.LittleEndian.AppendUint64(buffer, digits>>(8*point&63))[:len(buffer)+scale-1+min(scale, 1)]
+}
+
+// spreadDigits returns the 8 digits of a number below 10⁸ in a byte each, with the first in the lowest.
+func spreadDigits(number uint64) uint64 {
+	halves := number/10_000 | number%10_000<<32
+	hundreds := halves * 10_486 >> 20 & 0x0000007f0000007f
+	pairs := (halves-100*hundreds)<<16 | hundreds
+	tens := pairs * 103 >> 10 & 0x000f000f000f000f
+	return (pairs-10*tens)<<8 | tens
+}
+
 var digitPairs = func() (pairs [100]uint16) {
 	for number := range uint16(len(pairs)) {
 		pairs[number] = ('0' + number/10) | ('0'+number%10)<<8
@@ -117,6 +144,9 @@ var digitPairs = func() (pairs [100]uint16) {
 
 // putDigits fills digits with the low digits of number, and returns the others.
 func putDigits(digits []byte, number uint64) uint64 {
+	for ; len(digits) >= 8; digits, number = digits[:len(digits)-8], number/1e8 {
+		binary.LittleEndian.PutUint64(digits[len(digits)-8:], spreadDigits(number%1e8)+'0'*eachByte)
+	}
 	for ; len(digits) >= 2; digits, number = digits[:len(digits)-2], number/100 {
 		binary.LittleEndian.PutUint16(digits[len(digits)-2:], digitPairs[number%100])
 	}

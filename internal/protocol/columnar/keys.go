@@ -112,7 +112,7 @@ func (k *Keys) FindRun(index int) int {
 }
 
 // maxNumberBytes is room for any result of Format.AppendValue or SuffixFormat.AppendSuffix.
-const maxNumberBytes = 24
+const maxNumberBytes = 32
 
 // AppendPrefix appends the prefix of the run at runIndex.
 func (k *Keys) AppendPrefix(buffer []byte, runIndex int) []byte {

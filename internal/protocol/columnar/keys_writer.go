@@ -12,7 +12,7 @@ type KeyWriter struct {
 	prefixes []span
 	content  []byte
 	// seriesStart is the index of the first key with the prefix of the last one.
-	seriesStart int
+	seriesStart, seriesCount int
 	// origin and unit are set by writeKeys.
 	origin, unit uint64
 
@@ -34,19 +34,25 @@ func (w *KeyWriter) GetRunCount() int { return len(w.runs) }
 
 // Reset discards the keys.
 func (w *KeyWriter) Reset() {
-	w.runs, w.prefixes, w.content = w.runs[:0], w.prefixes[:0], w.content[:0]
+	w.runs, w.prefixes, w.content, w.seriesCount = w.runs[:0], w.prefixes[:0], w.content[:0], 0
 }
 
-// cutPrefix returns the suffix of key if key has the prefix and the format of the last run.
-func (w *KeyWriter) cutPrefix(key []byte) (number uint64, hasPrefix bool) {
+// hasLastPrefix reports whether key has the prefix and the length of the previous key, which has a suffix.
+func (w *KeyWriter) hasLastPrefix(key []byte) bool {
 	if len(w.runs) == 0 {
+		return false
+	}
+	prefix, suffixBytes := w.prefixes[len(w.runs)-1].getBytes(w.content), w.runs[len(w.runs)-1].Format.GetLength()
+	return suffixBytes > 0 && len(key) == len(prefix)+suffixBytes && string(key[:len(prefix)]) == string(prefix)
+}
+
+// cutPrefix returns the suffix of key if key has the prefix and the format of the previous key.
+func (w *KeyWriter) cutPrefix(key []byte) (number uint64, hasPrefix bool) {
+	if !w.hasLastPrefix(key) {
 		return 0, false
 	}
-	prefix := w.prefixes[len(w.runs)-1].getBytes(w.content)
-	if len(key) <= len(prefix) || string(key[:len(prefix)]) != string(prefix) {
-		return 0, false
-	}
-	return w.runs[len(w.runs)-1].Format.parseSuffix(key[len(prefix):])
+	format := w.runs[len(w.runs)-1].Format
+	return format.parseSuffix(key[len(key)-format.GetLength():])
 }
 
 // Add adds a key that is above the previous one.
@@ -77,6 +83,7 @@ func (w *KeyWriter) Add(key []byte) {
 		added.Step = last.Step
 	}
 	start := len(w.content)
+	w.seriesCount++
 	w.content, w.seriesStart = append(w.content, key[:len(key)-added.Format.GetLength()]...), count
 	w.runs, w.prefixes = append(w.runs, added), append(w.prefixes, span{uint32(start), uint32(len(w.content))})
 }

@@ -29,8 +29,16 @@ func appendColumnName(layout, previousFamily []byte, name *row.Column) []byte {
 
 // AppendLayout appends the row.Row.Layout of a set of columns.
 func (b *Block) AppendLayout(buffer []byte, columnSet uint64) []byte {
+	allColumns := uint64(1)<<len(b.Columns) - 1
+	if columnSet&allColumns == allColumns {
+		return append(buffer, b.layout...)
+	}
+	return b.appendColumnNames(buffer, columnSet&allColumns)
+}
+
+func (b *Block) appendColumnNames(buffer []byte, columnSet uint64) []byte {
 	var family []byte
-	for columnSet &= 1<<len(b.Columns) - 1; columnSet != 0; columnSet &= columnSet - 1 {
+	for ; columnSet != 0; columnSet &= columnSet - 1 {
 		name := &b.Columns[bits.TrailingZeros64(columnSet)].Column
 		buffer, family = appendColumnName(buffer, family, name), name.Family
 	}
@@ -40,6 +48,9 @@ func (b *Block) AppendLayout(buffer []byte, columnSet uint64) []byte {
 // appendCell appends a cell of row.Row.Data.
 func (c *Column) appendCell(buffer []byte, code, number, offset int64) []byte {
 	if code == CodeNumber && offset == 0 { // The header has one byte.
+		if c.Kind == KindInteger {
+			return c.appendInteger(append(buffer, c.Length<<cellFlagBits), number)
+		}
 		start := len(buffer)
 		buffer = c.AppendValue(append(buffer, 0), number)
 		buffer[start] = byte(len(buffer)-start-1) << cellFlagBits
@@ -64,6 +75,7 @@ func (b *Block) getOpaqueRow(index int) (layout, tombstones, data []byte) {
 
 // DecodeDelta sets delta to the row at index. Its bytes are appended to buffer, which is returned.
 func (b *Block) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
+	b.touchRow(index)
 	keyStart := len(buffer)
 	buffer = b.AppendKey(buffer, index)
 	dataStart, state, tick := len(buffer), b.GetState(index), b.getTick(index)
@@ -78,16 +90,11 @@ func (b *Block) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
 	case state&StateEmpty != 0:
 		delta.Layout, delta.Data, delta.MinTimestamp = nil, nil, 0
 	default:
-		// The numbers are read in a loop of their own, in which their cache misses overlap.
-		var numbers [MaxColumnCount]int64
-		for position := range b.Columns {
-			numbers[position] = b.Columns[position].numbers.getElement(b.data, index, tick)
-		}
 		var columnSet uint64
 		for position := range b.Columns {
 			column := &b.Columns[position]
 			if code := int64(column.codes.get(b.data, index)); code != CodeAbsent {
-				buffer = column.appendCell(buffer, code, numbers[position], int64(column.offsets.get(b.data, index)))
+				buffer = column.appendCell(buffer, code, column.numbers.getElement(b.data, index, tick), int64(column.offsets.get(b.data, index)))
 				columnSet |= 1 << position
 			}
 		}
@@ -124,6 +131,7 @@ const wordCellBytes = 9
 
 // Reset decodes the columns in columnSet of the rows [start, end). It is valid until the block's next Reset.
 func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
+	block.touchRow(start)
 	columnSet &= 1<<len(block.Columns) - 1
 	count, columnCount := end-start, bits.OnesCount64(columnSet)
 	d.block, d.start, d.denseSet, d.columns = block, start, 0, resizeSlice(d.columns, columnCount)

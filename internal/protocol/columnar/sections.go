@@ -3,7 +3,9 @@ package columnar
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -11,7 +13,9 @@ const (
 	// paddingBytes end an encoding, so that an 8-byte load may start anywhere in the payload.
 	paddingBytes = 8
 	// maxEncodedBytes keeps offsets within 32 bits.
-	maxEncodedBytes = 1 << 30
+	maxEncodedBytes  = 1 << 30
+	usualHeaderBytes = 256
+	eachByte         = 0x0101010101010101
 )
 
 // sectionWriter keeps all headers before all payloads, so that the payload loads for one
@@ -38,17 +42,17 @@ func (w *sectionWriter) finishSections(buffer []byte) []byte {
 // sectionReader parses headers, and assigns each its part of the payload. After a malformed
 // field the results are arbitrary, so callers check finishSections before they use any.
 type sectionReader struct {
-	data, header                []byte
-	headerOffset, payloadOffset int
-	isMalformed                 bool
+	data                                   []byte
+	headerOffset, headerEnd, payloadOffset int
+	isMalformed                            bool
 }
 
 func (r *sectionReader) resetInput(data []byte) {
-	r.data, r.header = data, data
-	headerBytes := r.readCount(0, len(data))
-	r.payloadOffset = min(r.headerOffset+headerBytes, len(data))
-	r.header = data[:r.payloadOffset]
-	r.require(r.headerOffset+headerBytes <= len(data) && len(data) <= maxEncodedBytes)
+	r.data = data
+	bytesutil.TouchCacheLines(data[:min(len(data), usualHeaderBytes)])
+	headerBytes := r.readCount(0, min(len(data), maxEncodedBytes))
+	r.headerEnd, r.payloadOffset = r.headerOffset+headerBytes, r.headerOffset+headerBytes
+	r.require(len(data) <= maxEncodedBytes)
 }
 
 func (r *sectionReader) require(condition bool) {
@@ -58,22 +62,31 @@ func (r *sectionReader) require(condition bool) {
 }
 
 func (r *sectionReader) readByte() byte {
-	if uint(r.headerOffset) >= uint(len(r.header)) {
+	offset := r.headerOffset
+	if uint(offset) >= uint(len(r.data)) {
 		r.isMalformed = true
 		return 0
 	}
-	r.headerOffset++
-	return r.header[r.headerOffset-1]
+	r.headerOffset = offset + 1
+	return r.data[offset]
 }
 
-func (r *sectionReader) readUvarint() (value uint64) {
-	for shift := uint(0); ; shift += 7 {
-		next := r.readByte()
-		value |= uint64(next&0x7f) << (shift & 63)
-		if next < 0x80 {
-			return value
+func (r *sectionReader) readUvarint() uint64 {
+	// The padding lets most numbers be read with one load and no branch on their length.
+	if r.headerOffset+8 <= len(r.data) {
+		word := binary.LittleEndian.Uint64(r.data[r.headerOffset:])
+		if ends := ^word & (0x80 * eachByte); ends != 0 {
+			r.headerOffset += bits.TrailingZeros64(ends)/8 + 1
+			word &= (ends - 1) ^ ends
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x0fffffff | word>>32<<28
 		}
 	}
+	value, length := binary.Uvarint(r.data[r.headerOffset:])
+	r.require(length > 0)
+	r.headerOffset += max(length, 0)
+	return value
 }
 
 func (r *sectionReader) readVarint() uint64 {
@@ -92,14 +105,14 @@ func (r *sectionReader) readCount(minimum, maximum int) int {
 }
 
 func (r *sectionReader) readBytes() []byte {
-	length := r.readCount(0, len(r.header))
+	length := r.readCount(0, len(r.data))
 	start, end := r.headerOffset, r.headerOffset+length
-	if end > len(r.header) {
+	if end > len(r.data) {
 		r.isMalformed = true
 		return nil
 	}
 	r.headerOffset = end
-	return r.header[start:end:end]
+	return r.data[start:end:end]
 }
 
 // takePayload returns the offset of the next byteCount bytes of the payload.
@@ -109,7 +122,7 @@ func (r *sectionReader) takePayload(byteCount int) uint32 {
 }
 
 func (r *sectionReader) finishSections(subject string) error {
-	if r.isMalformed || r.headerOffset != len(r.header) || r.payloadOffset+paddingBytes != len(r.data) {
+	if r.isMalformed || r.headerOffset != r.headerEnd || r.payloadOffset+paddingBytes != len(r.data) {
 		return fmt.Errorf("decode %s of %d bytes: header does not describe the payload: %w", subject, len(r.data), row.ErrMalformed)
 	}
 	return nil

@@ -84,6 +84,16 @@ func (f SuffixFormat) putTime(text []byte, seconds uint64) {
 }
 
 func parseDigits(digits []byte) (number uint64, isValid bool) {
+	for ; len(digits) >= 8; digits = digits[8:] {
+		word := binary.LittleEndian.Uint64(digits) ^ '0'*eachByte
+		// A byte above 9 has a high bit set, before or after adding 6.
+		if (word|(word+6*eachByte))&(0xf0*eachByte) != 0 {
+			return 0, false
+		}
+		word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
+		word = (word*100 + word>>16) & 0x0000ffff0000ffff
+		number = 1e8*number + (word*10_000+word>>32)&0xffffffff
+	}
 	for _, character := range digits {
 		if character-'0' > 9 {
 			return 0, false

@@ -18,7 +18,7 @@ func (b *Block) Validate() error {
 		isOrdered = isOrdered && column.hasOrderedPatches(b.data) && column.offsets.hasOrderedPatches(b.data) &&
 			len(column.Family) > 0 && (index == 0 || b.Columns[index-1].Compare(column.Column) < 0)
 	}
-	if !isOrdered {
+	if !isOrdered || string(b.layout) != string(b.appendColumnNames(nil, 1<<len(b.Columns)-1)) {
 		return fmt.Errorf("columnar block has columns or patches out of order: %w", row.ErrMalformed)
 	}
 	var buffer []byte

@@ -17,6 +17,8 @@ const (
 	// hasCodes is clear if the codes are those of the previous column, or all CodeNumber.
 	hasCodes   = 4
 	hasStrings = 8
+	// hasOffsets is set if the timestamp offsets of a column follow, and clear if they are those of the previous one.
+	hasOffsets = 16
 )
 
 // values is a sequence of optional byte strings with random access.
@@ -30,10 +32,10 @@ type values struct {
 
 var zeroVector = packedVector{scale: 1}
 
-// readHeader refuses numbers with forbiddenFlags.
-func (v *values) readHeader(input *sectionReader, count int, previousCodes *packedVector, forbiddenFlags byte) {
+// readHeader refuses numbers with forbiddenFlags. It returns the first byte.
+func (v *values) readHeader(input *sectionReader, count int, previousCodes *packedVector, forbiddenFlags byte) byte {
 	flags := input.readByte()
-	input.require(flags < 2*hasStrings)
+	input.require(flags < 2*hasOffsets)
 	v.Format.readHeader(input, Kind(flags&kindMask))
 	if flags&hasCodes != 0 {
 		v.codes.readHeader(input, count, plainVectorFlags)
@@ -51,6 +53,7 @@ func (v *values) readHeader(input *sectionReader, count int, previousCodes *pack
 		v.stringEnds.readHeader(input, int(v.stringCount), plainVectorFlags)
 		v.stringOffset = input.takePayload(int(v.stringBytes))
 	}
+	return flags
 }
 
 // getString returns nil for a code without a string.

@@ -49,7 +49,7 @@ func (r *sectionReader) readWidth() uint8 {
 // readHeader refuses the flags in forbiddenFlags.
 func (p *packedVector) readHeader(input *sectionReader, count int, forbiddenFlags byte) {
 	flags := input.readByte()
-	p.flags, p.base, p.scale, p.slope, p.width, p.patchCount = flags, 0, 1, 0, 0, 0
+	*p = packedVector{flags: flags, scale: 1}
 	if flags&hasBase != 0 {
 		p.base = input.readVarint()
 	}
@@ -87,6 +87,11 @@ func loadBits(data []byte, offset uint32, index int, width uint8) uint64 {
 	return binary.LittleEndian.Uint64(data[uint(offset)+bit>>3:]) >> (bit & 7) & (1<<width - 1)
 }
 
+// touchElement loads the low bits of an element, and the patches. The offsets of absent parts are 0.
+func (p *packedVector) touchElement(data []byte, index int) byte {
+	return data[int(p.lowOffset)+index*int(p.width)>>3] + data[p.markOffset] + data[p.highOffset]
+}
+
 func applySlope(slope, x uint64) uint64 { return uint64(int64(slope*x) >> slopeFractionBits) }
 
 func (p *packedVector) getPatchIndex(data []byte, patch int) int {
@@ -102,12 +107,9 @@ func (p *packedVector) countPatchesBefore(data []byte, index int) (count int) {
 		}
 		return count + bits.OnesCount64(binary.LittleEndian.Uint64(marks)&(1<<index-1))
 	}
-	for end := int(p.patchCount); count < end; {
-		if middle := (count + end) / 2; p.getPatchIndex(data, middle) < index {
-			count = middle + 1
-		} else {
-			end = middle
-		}
+	// The search has no branch on the indexes, which would be mispredicted.
+	for length := int(p.patchCount); length > 0; length /= 2 {
+		count += (length + 1) / 2 & ((p.getPatchIndex(data, count+(length-1)/2) - index) >> 63)
 	}
 	return count
 }

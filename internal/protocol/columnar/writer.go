@@ -49,12 +49,11 @@ func (w *Writer) GetDeltaBytes() int { return w.deltaBytes }
 
 // EndsLongSeries reports whether most rows have the prefix of the previous key, and nextKey has another.
 func (w *Writer) EndsLongSeries(nextKey []byte) bool {
-	if 2*w.keys.seriesStart >= len(w.states) {
-		return false
-	}
-	_, hasPrefix := w.keys.cutPrefix(nextKey)
-	return !hasPrefix
+	return 2*w.keys.seriesStart < len(w.states) && !w.keys.hasLastPrefix(nextKey)
 }
+
+// GetSeriesCount returns the number of distinct prefixes.
+func (w *Writer) GetSeriesCount() int { return w.keys.seriesCount }
 
 // Add copies a delta to a block of fewer than MaxRowCount rows. Its key must be above the
 // previous one. It must have at most MaxDeltaBytes, and neither Fragments nor the flag row.Indirect.
@@ -215,30 +214,26 @@ func (w *Writer) Finish(buffer []byte) []byte {
 }
 
 func (w *Writer) writeColumns(ticks []int64) {
-	count, output, previous := len(w.states), &w.keys.output, &columnBuilder{}
-	output.writeUvarint(uint64(len(w.columns)))
+	count, output := len(w.states), &w.keys.output
+	var family []byte
+	w.layout = w.layout[:0]
+	for _, column := range w.columns {
+		w.layout, family = appendColumnName(w.layout, family, &column.name), column.name.Family
+	}
+	output.writeBytes(w.layout)
 	output.previousCodes = output.previousCodes[:0]
+	var previousOffsets []int64
 	for _, column := range w.columns {
 		column.spans = extendSlice(column.spans, count)
 		if len(column.offsets) > 0 {
 			column.offsets = extendSlice(column.offsets, count)
 		}
-		var flags byte
-		if string(column.name.Family) != string(previous.name.Family) {
-			flags |= hasFamily
-		}
-		if !slices.Equal(column.offsets, previous.offsets) {
-			flags |= hasOffsets
-		}
-		output.writeByte(flags)
-		if flags&hasFamily != 0 {
-			output.writeBytes(column.name.Family)
-		}
-		output.writeBytes(column.name.Qualifier)
-		if flags&hasOffsets != 0 {
+		flagOffset := len(output.header)
+		output.writeColumnValues(w.content, column.spans, ticks)
+		if !slices.Equal(column.offsets, previousOffsets) {
+			output.header[flagOffset] |= hasOffsets
 			output.writeOptionalVector(column.offsets)
 		}
-		output.writeColumnValues(w.content, column.spans, ticks)
-		previous = column
+		previousOffsets = column.offsets
 	}
 }

@@ -49,6 +49,8 @@ type iterator struct {
 	batch                merge.Batch
 	batchStart, batchEnd int
 	windowRowCount       int
+	// decodedRowCount counts the rows of the windows since the last seek.
+	decodedRowCount int
 	// The rows [rowStart, rowEnd) of block are within the reader's bounds.
 	rowStart, rowEnd int
 	timestamps       timestampBounds
@@ -122,7 +124,10 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	} else if i.file.isClipped {
 		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
 	}
-	i.readAheadCount, i.windowRowCount = 0, 1
+	i.readAheadCount, i.windowRowCount, i.decodedRowCount = 0, 1, 0
+	if i.request.Limits.RowCount == 1 { // The merge moves past the row that it returns.
+		i.windowRowCount = 2
+	}
 	i.partitionPosition = top.findLowerBound(key)
 	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
 		i.partitionPosition, i.blockPosition = top.count, -1
@@ -214,15 +219,37 @@ func (i *iterator) decodeCurrent() (*row.Delta, error) {
 	return &i.delta, nil
 }
 
+// limitWindow ends a window of count rows one row after the last that the request can need.
+func (i *iterator) limitWindow(count int) int {
+	if remainingCount := i.request.Limits.RowCount + 1 - i.decodedRowCount; remainingCount > 0 && i.request.Limits.RowCount > 0 {
+		count = min(count, remainingCount)
+	}
+	if boundary := i.getFarBoundary(); len(boundary) > 0 && count > windowGrowth {
+		if distance := (i.block.findLowerBound(boundary) - i.position) * i.step; distance >= 0 {
+			count = min(count, distance+2)
+		}
+	}
+	return count
+}
+
+// getFarBoundary returns the end of the request's keys in the iterator's direction.
+func (i *iterator) getFarBoundary() []byte {
+	if i.step < 0 {
+		return i.request.Keys.Start
+	}
+	return i.request.Keys.End
+}
+
 // decodeWindow sets batch to rows of a columnar block from position on.
 func (i *iterator) decodeWindow() error {
 	decoder, buffer := windowDecoderPool.Get().(*windowDecoder), i.LendBuffer()
 	defer windowDecoderPool.Put(decoder)
 	for ; i.windowRowCount > 0; i.windowRowCount /= 2 {
-		count := min(i.windowRowCount, i.countEntries(0, i.rowEnd))
+		count := i.limitWindow(min(i.windowRowCount, i.countEntries(0, i.rowEnd)))
 		i.batchStart = i.position - i.getFirstPosition(count)
 		i.batchEnd = i.batchStart + count
 		if decoder.decodeWindow(buffer, &i.block.columns, i.batchStart, i.batchEnd, &i.batch) {
+			i.decodedRowCount += count
 			i.windowRowCount = max(min(windowGrowth*i.windowRowCount, maxWindowRowCount, maxBlockBytes*count/len(i.batch.Payload)), 1)
 			return nil
 		}
@@ -386,10 +413,7 @@ func (i *iterator) selectReadAheadCount() int {
 // countRequestedBlocks returns the number of blocks of the partition from the current one to
 // the first that is beyond the request's keys.
 func (i *iterator) countRequestedBlocks() int {
-	boundary := i.request.Keys.End
-	if i.step < 0 {
-		boundary = i.request.Keys.Start
-	}
+	boundary := i.getFarBoundary()
 	if len(boundary) == 0 {
 		return i.partition.count
 	}
