@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -49,8 +50,6 @@ type Block struct {
 	ticks     []int64
 	tickStart int
 	value     []byte
-	// touchedSum keeps the compiler from removing the loads of touchRow.
-	touchedSum byte
 }
 
 // Column is one column of the plain rows of a block.
@@ -158,7 +157,7 @@ func (b *Block) touchRow(index int) {
 	for position := range b.Columns {
 		sum += b.Columns[position].numbers.touchElement(b.data, index)
 	}
-	b.touchedSum = sum
+	runtime.KeepAlive(sum)
 }
 
 func (b *Block) decodeVector(source *vector, start int, output []int64) {

@@ -30,12 +30,14 @@ func (r *Run) GetSuffix(index int) uint64 { return r.First + r.Step*uint64(index
 // Keys is a view of ascending keys, stored as runs. It is not safe for concurrent use.
 //
 // The prefix of a run is sharedPrefix, its middle and its tail. A suffix is origin + unit × tick.
+// The first tick of a run is its element of firstTicks, plus its start if isTickRelative is set.
 type Keys struct {
 	data, sharedPrefix                     []byte
 	count, runCount                        int
 	origin, unit                           uint64
 	starts, formats, firstTicks, stepTicks packedVector
 	middles, tails                         values
+	isTickRelative                         bool
 
 	// run is empty or the run at runIndex, and prefix is its prefix.
 	run                 Run
@@ -60,6 +62,7 @@ func (k *Keys) readHeader(input *sectionReader, maxCount int) {
 	k.data, k.run.End, k.count = input.data, 0, input.readCount(1, maxCount)
 	k.runCount, k.sharedPrefix = input.readCount(1, min(k.count, MaxRunCount)), input.readBytes()
 	k.origin, k.unit = input.readUvarint(), input.readUvarint()
+	k.isTickRelative = input.readByte() != 0
 	k.starts.readHeader(input, k.runCount, plainVectorFlags)
 	k.formats.readHeader(input, k.runCount, plainVectorFlags)
 	k.firstTicks.readHeader(input, k.runCount, plainVectorFlags)
@@ -89,12 +92,20 @@ func (k *Keys) getFormat(runIndex int) SuffixFormat {
 	return SuffixFormat(min(k.formats.get(k.data, runIndex), uint64(spacedTimeSuffix)))
 }
 
+func (k *Keys) getFirstTick(runIndex int) uint64 {
+	tick := k.firstTicks.get(k.data, runIndex)
+	if k.isTickRelative {
+		tick += uint64(k.getRunStart(runIndex))
+	}
+	return tick
+}
+
 // GetRun returns the run at runIndex.
 func (k *Keys) GetRun(runIndex int) Run {
 	start := k.getRunStart(runIndex)
 	return Run{
 		Start: start, End: max(start, k.getRunStart(runIndex+1)), Format: k.getFormat(runIndex),
-		First: k.origin + k.unit*k.firstTicks.get(k.data, runIndex), Step: k.unit * k.stepTicks.get(k.data, runIndex),
+		First: k.origin + k.unit*k.getFirstTick(runIndex), Step: k.unit * k.stepTicks.get(k.data, runIndex),
 	}
 }
 
@@ -133,7 +144,7 @@ func (k *Keys) enterRun(index int) {
 	}
 	k.runIndex = min(k.runIndex, k.runCount-1)
 	k.run, k.prefix = k.GetRun(k.runIndex), k.AppendPrefix(k.prefix[:0], k.runIndex)
-	k.firstTick, k.stepTick = int64(k.firstTicks.get(k.data, k.runIndex)), int64(k.stepTicks.get(k.data, k.runIndex))
+	k.firstTick, k.stepTick = int64(k.getFirstTick(k.runIndex)), int64(k.stepTicks.get(k.data, k.runIndex))
 }
 
 // AppendKey appends the key at index. It is fastest for ascending indexes.
@@ -152,7 +163,7 @@ func (k *Keys) decodeTicks(start int, output []int64) {
 	runIndex := k.FindRun(start)
 	for index, runStart := start, k.getRunStart(runIndex); index < start+len(output); runIndex++ {
 		runEnd, step := k.getRunStart(runIndex+1), int64(k.stepTicks.get(k.data, runIndex))
-		tick := int64(k.firstTicks.get(k.data, runIndex)) + step*int64(index-runStart)
+		tick := int64(k.getFirstTick(runIndex)) + step*int64(index-runStart)
 		for end := min(runEnd, start+len(output)); index < end; index, tick = index+1, tick+step {
 			output[index-start] = tick
 		}
@@ -177,15 +188,38 @@ func comparePart(part, key []byte) (order int, rest []byte) {
 // comparePrefix is comparePart for a run's prefix and a key, both without sharedPrefix.
 func (k *Keys) comparePrefix(runIndex int, key []byte) (order int, rest []byte) {
 	var scratch [maxNumberBytes]byte
-	if order, rest = comparePart(k.middles.getValue(scratch[:], k.data, runIndex), key); order != 0 {
-		return order, nil
+	if !k.middles.isEmpty() {
+		order, key = comparePart(k.middles.getValue(scratch[:], k.data, runIndex), key)
 	}
-	return comparePart(k.tails.getValue(scratch[:], k.data, runIndex), rest)
+	if order != 0 || k.tails.isEmpty() {
+		return order, key
+	}
+	return comparePart(k.tails.getValue(scratch[:], k.data, runIndex), key)
 }
 
-func compareSuffix(format SuffixFormat, number uint64, suffix []byte) int {
+// searchedSuffix is the end of a searched key, and its number in a format.
+type searchedSuffix struct {
+	text    []byte
+	format  SuffixFormat
+	number  uint64
+	isValid bool
+}
+
+// parseText keeps the number of the previous call if it can. Each text is an end of the same key.
+func (s *searchedSuffix) parseText(format SuffixFormat, text []byte) {
+	if format != s.format || len(text) != len(s.text) {
+		s.text, s.format = text, format
+		s.number, s.isValid = format.parseSuffix(text)
+	}
+}
+
+// isBelow reports whether the text is below the suffix for number.
+func (s *searchedSuffix) isBelow(number uint64) bool {
+	if s.isValid {
+		return s.format != NoSuffix && s.number < number
+	}
 	var scratch [maxNumberBytes]byte
-	return bytes.Compare(format.AppendSuffix(scratch[:0], number), suffix)
+	return bytes.Compare(s.text, s.format.AppendSuffix(scratch[:0], number)) < 0
 }
 
 // Search returns the index of the first key at or above key, or the count, and whether that is key.
@@ -198,35 +232,36 @@ func (k *Keys) Search(key []byte) (index int, isFound bool) {
 		return k.count, false
 	}
 	// This finds the last run that does not start above key, or the first run.
-	low, high := 0, k.runCount-1
+	low, high, suffix := 0, k.runCount-1, searchedSuffix{isValid: true}
 	for low < high {
 		middle := (low + high + 1) / 2
-		order, suffix := k.comparePrefix(middle, key)
+		order, rest := k.comparePrefix(middle, key)
 		if order == 0 {
-			order = compareSuffix(k.getFormat(middle), k.origin+k.unit*k.firstTicks.get(k.data, middle), suffix)
+			suffix.parseText(k.getFormat(middle), rest)
 		}
-		if order <= 0 {
+		if order < 0 || order == 0 && !suffix.isBelow(k.origin+k.unit*k.getFirstTick(middle)) {
 			low = middle
 		} else {
 			high = middle - 1
 		}
 	}
 	run := k.GetRun(low)
-	order, suffix := k.comparePrefix(low, key)
+	order, rest := k.comparePrefix(low, key)
 	switch {
 	case order > 0:
 		return run.Start, false
 	case order < 0:
 		return run.End, false
 	}
-	return run.searchSuffix(suffix)
+	suffix.parseText(run.Format, rest)
+	return run.searchSuffix(&suffix)
 }
 
-func (r *Run) searchSuffix(suffix []byte) (index int, isFound bool) {
-	number, isValid := r.Format.parseSuffix(suffix)
+func (r *Run) searchSuffix(suffix *searchedSuffix) (index int, isFound bool) {
+	number := suffix.number
 	switch {
-	case !isValid:
-		return r.Start + sort.Search(r.End-r.Start, func(distance int) bool { return compareSuffix(r.Format, r.GetSuffix(r.Start+distance), suffix) > 0 }), false
+	case !suffix.isValid:
+		return r.Start + sort.Search(r.End-r.Start, func(distance int) bool { return suffix.isBelow(r.GetSuffix(r.Start + distance)) }), false
 	case r.Format == NoSuffix || number <= r.First:
 		return r.Start, r.Start < r.End && (r.Format == NoSuffix || number == r.First)
 	}

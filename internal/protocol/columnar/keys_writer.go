@@ -167,9 +167,15 @@ func (w *KeyWriter) writeKeys() {
 	output.writeBytes(w.prefixes[0].getBytes(w.content)[:middleStart])
 	output.writeUvarint(w.origin)
 	output.writeUvarint(w.unit)
+	// In a series with gaps, the ticks exceed the indexes only by the number of missing keys.
+	var indexWeight uint64
+	if len(w.runs) > 4*w.seriesCount {
+		indexWeight = 1
+	}
+	output.writeByte(byte(indexWeight))
 	w.writeRunField(func(run *Run) uint64 { return uint64(run.Start) })
 	w.writeRunField(func(run *Run) uint64 { return uint64(run.Format) })
-	w.writeRunField(func(run *Run) uint64 { return (run.First - w.origin) / w.unit })
+	w.writeRunField(func(run *Run) uint64 { return (run.First-w.origin)/w.unit - indexWeight*uint64(run.Start) })
 	w.writeRunField(func(run *Run) uint64 { return run.Step / w.unit })
 	w.parts = resizeSlice(w.parts, len(w.runs))
 	for index, prefix := range w.prefixes {

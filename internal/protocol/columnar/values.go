@@ -56,6 +56,9 @@ func (v *values) readHeader(input *sectionReader, count int, previousCodes *pack
 	return flags
 }
 
+// isEmpty reports whether every value is known to have no bytes.
+func (v *values) isEmpty() bool { return v.Kind == KindBytes && v.stringBytes == 0 }
+
 // getString returns nil for a code without a string.
 func (v *values) getString(data []byte, code int64) []byte {
 	index := uint64(code - CodeFirstString)
