@@ -25,6 +25,9 @@ const (
 // maxDigitCount digits always fit into an int64.
 const maxDigitCount = 18
 
+// eachByte repeats a byte throughout a word.
+const eachByte = 0x0101010101010101
+
 var powersOfTen = func() (powers [maxDigitCount + 1]int64) {
 	powers[0] = 1
 	for exponent := range maxDigitCount {

@@ -92,10 +92,10 @@ func (k *Keys) getFormat(runIndex int) SuffixFormat {
 	return SuffixFormat(min(k.formats.get(k.data, runIndex), uint64(spacedTimeSuffix)))
 }
 
-func (k *Keys) getFirstTick(runIndex int) uint64 {
+func (k *Keys) getFirstTick(runIndex, start int) uint64 {
 	tick := k.firstTicks.get(k.data, runIndex)
 	if k.isTickRelative {
-		tick += uint64(k.getRunStart(runIndex))
+		tick += uint64(start)
 	}
 	return tick
 }
@@ -105,7 +105,7 @@ func (k *Keys) GetRun(runIndex int) Run {
 	start := k.getRunStart(runIndex)
 	return Run{
 		Start: start, End: max(start, k.getRunStart(runIndex+1)), Format: k.getFormat(runIndex),
-		First: k.origin + k.unit*k.getFirstTick(runIndex), Step: k.unit * k.stepTicks.get(k.data, runIndex),
+		First: k.origin + k.unit*k.getFirstTick(runIndex, start), Step: k.unit * k.stepTicks.get(k.data, runIndex),
 	}
 }
 
@@ -134,17 +134,25 @@ func (k *Keys) AppendPrefix(buffer []byte, runIndex int) []byte {
 
 // enterRun sets run to the one that has index.
 func (k *Keys) enterRun(index int) {
-	if index >= k.run.Start && index < k.run.End {
-		return
+	if index < k.run.Start || index >= k.run.End {
+		k.loadRun(index)
 	}
-	if k.run.End > 0 && index == k.run.End {
-		k.runIndex++
+}
+
+func (k *Keys) loadRun(index int) {
+	run, hasRun := &k.run, k.run.End > 0
+	if hasRun && index == run.End && k.runIndex+1 < k.runCount {
+		k.runIndex, run.Start = k.runIndex+1, index
 	} else {
 		k.runIndex = k.FindRun(index)
+		run.Start = k.getRunStart(k.runIndex)
 	}
-	k.runIndex = min(k.runIndex, k.runCount-1)
-	k.run, k.prefix = k.GetRun(k.runIndex), k.AppendPrefix(k.prefix[:0], k.runIndex)
-	k.firstTick, k.stepTick = int64(k.getFirstTick(k.runIndex)), int64(k.stepTicks.get(k.data, k.runIndex))
+	k.firstTick, k.stepTick = int64(k.getFirstTick(k.runIndex, run.Start)), int64(k.stepTicks.get(k.data, k.runIndex))
+	run.End, run.Format = k.getRunStart(k.runIndex+1), k.getFormat(k.runIndex)
+	run.First, run.Step = k.origin+k.unit*uint64(k.firstTick), k.unit*uint64(k.stepTick)
+	if !hasRun || !k.middles.isEmpty() || !k.tails.isEmpty() {
+		k.prefix = k.AppendPrefix(k.prefix[:0], k.runIndex)
+	}
 }
 
 // AppendKey appends the key at index. It is fastest for ascending indexes.
@@ -163,7 +171,7 @@ func (k *Keys) decodeTicks(start int, output []int64) {
 	runIndex := k.FindRun(start)
 	for index, runStart := start, k.getRunStart(runIndex); index < start+len(output); runIndex++ {
 		runEnd, step := k.getRunStart(runIndex+1), int64(k.stepTicks.get(k.data, runIndex))
-		tick := int64(k.getFirstTick(runIndex)) + step*int64(index-runStart)
+		tick := int64(k.getFirstTick(runIndex, runStart)) + step*int64(index-runStart)
 		for end := min(runEnd, start+len(output)); index < end; index, tick = index+1, tick+step {
 			output[index-start] = tick
 		}
@@ -239,7 +247,7 @@ func (k *Keys) Search(key []byte) (index int, isFound bool) {
 		if order == 0 {
 			suffix.parseText(k.getFormat(middle), rest)
 		}
-		if order < 0 || order == 0 && !suffix.isBelow(k.origin+k.unit*k.getFirstTick(middle)) {
+		if order < 0 || order == 0 && !suffix.isBelow(k.origin+k.unit*k.getFirstTick(middle, k.getRunStart(middle))) {
 			low = middle
 		} else {
 			high = middle - 1

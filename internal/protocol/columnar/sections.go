@@ -3,7 +3,6 @@ package columnar
 import (
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -15,7 +14,6 @@ const (
 	// maxEncodedBytes keeps offsets within 32 bits.
 	maxEncodedBytes  = 1 << 30
 	usualHeaderBytes = 256
-	eachByte         = 0x0101010101010101
 )
 
 // sectionWriter keeps all headers before all payloads, so that the payload loads for one
@@ -71,22 +69,17 @@ func (r *sectionReader) readByte() byte {
 	return r.data[offset]
 }
 
-func (r *sectionReader) readUvarint() uint64 {
-	// The padding lets most numbers be read with one load and no branch on their length.
-	if r.headerOffset+8 <= len(r.data) {
-		word := binary.LittleEndian.Uint64(r.data[r.headerOffset:])
-		if ends := ^word & (0x80 * eachByte); ends != 0 {
-			r.headerOffset += bits.TrailingZeros64(ends)/8 + 1
-			word &= (ends - 1) ^ ends
-			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-			return word&0x0fffffff | word>>32<<28
+func (r *sectionReader) readUvarint() (value uint64) {
+	data := r.data
+	for offset, shift := r.headerOffset, 0; uint(offset) < uint(len(data)); offset, shift = offset+1, shift+7 {
+		value |= uint64(data[offset]&0x7f) << (shift & 63)
+		if data[offset] < 0x80 {
+			r.headerOffset = offset + 1
+			return value
 		}
 	}
-	value, length := binary.Uvarint(r.data[r.headerOffset:])
-	r.require(length > 0)
-	r.headerOffset += max(length, 0)
-	return value
+	r.isMalformed = true
+	return 0
 }
 
 func (r *sectionReader) readVarint() uint64 {

@@ -52,8 +52,21 @@ func (w *Writer) EndsLongSeries(nextKey []byte) bool {
 	return 2*w.keys.seriesStart < len(w.states) && !w.keys.hasLastPrefix(nextKey)
 }
 
-// GetSeriesCount returns the number of distinct prefixes.
-func (w *Writer) GetSeriesCount() int { return w.keys.seriesCount }
+// HasRegularKeys reports whether the keys form long series with about even steps. Other keys are
+// slow to search and to decode.
+func (w *Writer) HasRegularKeys() bool {
+	const minSeriesLength, minRunLength = 8, 4
+	runs := w.keys.runs
+	if len(w.states) < minSeriesLength*w.keys.seriesCount {
+		return false
+	}
+	var steps sample
+	for position := range steps {
+		steps[position] = int64(runs[getSampleIndex(position, len(runs))].Step / 2)
+	}
+	slices.Sort(steps[:])
+	return len(w.states) >= minRunLength*len(runs) || steps[sampleCount-3]/2 <= steps[2]
+}
 
 // Add copies a delta to a block of fewer than MaxRowCount rows. Its key must be above the
 // previous one. It must have at most MaxDeltaBytes, and neither Fragments nor the flag row.Indirect.

@@ -50,13 +50,14 @@ func (w *Writer) finishColumnarBlock() {
 	if c.GetRowCount() == 0 {
 		return
 	}
+	hasRegularKeys := c.HasRegularKeys()
 	c.encoded = c.Finish(c.encoded[:0])
 	if err := c.block.Reset(c.encoded); err != nil {
 		w.err = cmp.Or(w.err, err)
 		return
 	}
 	c.expansion = float64(c.block.DeltaBytes) / float64(len(c.encoded))
-	c.pendingRowBlockCount = w.selectRowBlockCount()
+	c.pendingRowBlockCount = w.selectRowBlockCount(hasRegularKeys)
 	if c.pendingRowBlockCount == 0 {
 		w.writeColumnarBlock(&c.block)
 		return
@@ -70,13 +71,16 @@ func (w *Writer) finishColumnarBlock() {
 }
 
 // selectRowBlockCount returns 0 if the encoded block is to be stored, and else the number of row blocks to write.
-func (w *Writer) selectRowBlockCount() int {
+func (w *Writer) selectRowBlockCount(hasRegularKeys bool) int {
 	c := &w.columns
 	switch {
 	case len(c.encoded) > maxResidentReadBytes-trailerBytes:
 		return 1
 	case w.SelectsCodecAtRandom:
 		return int(merge.HashKey(c.encoded) % 3 / 2)
+	case !hasRegularKeys:
+		// Such are the keys of a flush with a few rows of each series. A read merges many of those.
+		return retryBlockCount
 	}
 	// A row block is faster to scan, so a columnar one must save a fifth. Its strings are merely
 	// copied twice more, and count for more.

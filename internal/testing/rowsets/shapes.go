@@ -21,7 +21,7 @@ const Family = "m"
 var Shapes = []string{
 	"ingested", "live", "one-column", "absent-readings", "corrected", "status-rows", "one-day", "four-readings", "one-reading",
 	"jittered-keys", "iso-keys", "binary-keys", "uuid-meters", "decimal-text", "decimal-register", "doubles", "sparse-columns",
-	"row-tombstones", "column-tombstones", "versions", "random-keys", "blobs", "json", "wide-rows",
+	"row-tombstones", "column-tombstones", "versions", "random-keys", "random-numbers", "blobs", "json", "wide-rows",
 }
 
 const (
@@ -38,6 +38,7 @@ type generator struct {
 	// consumption and register are in watt-hours.
 	consumption float64
 	register    int64
+	lastNumber  int64
 }
 
 // Generate returns about rowCount deltas of a shape.
@@ -83,6 +84,9 @@ func (g *generator) formatKey(id dataset.Row, index int) []byte {
 		return fmt.Appendf(nil, "%08x%016x%08x/%d", id.Meter<<14, dataset.Hash(1, uint64(id.Meter)), uint32(dataset.Hash(2, uint64(id.Meter))), seconds*1000)
 	case "random-keys":
 		return fmt.Appendf(nil, "%08x%016x", uint32(index)<<10|g.Uint32N(1024), g.Uint64())
+	case "random-numbers":
+		g.lastNumber += 1 + int64(1e9*g.ExpFloat64())
+		return fmt.Appendf(nil, "user%016d", g.lastNumber)
 	default:
 		return g.data.AppendKey(nil, id)
 	}
