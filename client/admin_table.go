@@ -69,6 +69,9 @@ type TableSpec struct {
 	Attributes map[string][]byte
 	// ChangeRetention is how long [Table.ReadChanges] can read a change. Zero keeps none.
 	ChangeRetention time.Duration
+	// ErasureDeadline is how long deleted and expired data may stay on the disks. Zero selects the
+	// shortest, a week. A longer one saves rewrites of a table that keeps years of data.
+	ErasureDeadline time.Duration
 }
 
 // TableChange is the argument of [Table.Alter].
@@ -85,6 +88,8 @@ type TableChange struct {
 	ExpectedFamilies map[string]bool
 	// ChangeRetention, unless nil, replaces that of the table. Zero discards its changes.
 	ChangeRetention *time.Duration
+	// ErasureDeadline, unless nil, replaces that of the table; see [TableSpec].
+	ErasureDeadline *time.Duration
 }
 
 // TableInfo describes a table.
@@ -96,6 +101,8 @@ type TableInfo struct {
 	Grants          map[string]Right
 	Attributes      map[string][]byte
 	ChangeRetention time.Duration
+	// ErasureDeadline is zero for the default; see [TableSpec].
+	ErasureDeadline time.Duration
 	// IsFollower marks a copy that `regiondb replicate` writes. It refuses other writers
 	// with [ErrInvalid] until it is promoted.
 	IsFollower bool
@@ -116,6 +123,7 @@ func (c *Client) CreateTable(ctx context.Context, spec TableSpec) error {
 		return fmt.Errorf("create table %q: %w", spec.Name, err)
 	}
 	create := &pb.CreateTable{Families: families, SplitKeys: spec.SplitKeys, Attributes: spec.Attributes, ChangeRetentionMicroseconds: spec.ChangeRetention.Microseconds()}
+	create.ErasureDeadlineMicroseconds = spec.ErasureDeadline.Microseconds()
 	return c.Table(spec.Name).applyChange(ctx, "create", &pb.AdminRequest{Operation: &pb.AdminRequest_CreateTable{CreateTable: create}})
 }
 
@@ -159,6 +167,9 @@ func (t *Table) alterExpected(ctx context.Context, change TableChange, expected 
 	}
 	if change.ChangeRetention != nil {
 		alter.ChangeRetentionMicroseconds = new(change.ChangeRetention.Microseconds())
+	}
+	if change.ErasureDeadline != nil {
+		alter.ErasureDeadlineMicroseconds = new(change.ErasureDeadline.Microseconds())
 	}
 	return t.applyChange(ctx, "alter", &pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 }
@@ -260,6 +271,7 @@ func decodeTable(table *pb.Table) TableInfo {
 		ID: table.Id, Name: table.Name, Families: decodeFamilies(table.Schema), Grants: map[string]Right{}, Attributes: table.Attributes,
 		ChangeRetention: table.Schema.GetChangeRetention(), IsFollower: table.Follower != nil, schemaVersion: table.Schema.GetVersion(), stored: table,
 	}
+	info.ErasureDeadline = time.Duration(table.Schema.GetErasureDeadlineMicroseconds()) * time.Microsecond
 	info.follower.sourceClock = table.Follower.GetSourceClock()
 	info.follower.id, info.follower.writerToken = table.Follower.GetId(), table.Follower.GetWriterToken()
 	info.follower.mayHaveLostData = table.Follower.GetMayHaveLostData()

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -20,8 +21,9 @@ const maxPartPageBytes = 1 << 20
 // beginRestore creates a snapshot without parts.
 func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begin *pb.BeginRestore) error {
 	source := begin.GetTable()
-	table, _, err := defineTable(source.GetName(), 0, &pb.CreateTable{Families: source.GetSchema().GetFamilies(), Attributes: source.GetAttributes()})
-	if err != nil {
+	create := &pb.CreateTable{Families: source.GetSchema().GetFamilies(), Attributes: source.GetAttributes(), ErasureDeadlineMicroseconds: source.GetSchema().GetErasureDeadlineMicroseconds()}
+	table, _, err := defineTable(source.GetName(), 0, create)
+	if err := cmp.Or(err, a.checkErasureDeadline(create.ErasureDeadlineMicroseconds)); err != nil {
 		return err
 	}
 	if _, _, err := defineTable(request.Table, 0, nil); err != nil {

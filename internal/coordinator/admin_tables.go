@@ -66,7 +66,7 @@ func (a *admin) updateReadyTable(ctx context.Context, request *pb.AdminRequest, 
 func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter *pb.AlterTable) error {
 	alter = cmp.Or(alter, &pb.AlterTable{})
 	table, err := a.findAuthorizedTable(request)
-	if err := cmp.Or(err, a.checkChangeRetention(alter.GetChangeRetentionMicroseconds())); err != nil {
+	if err := cmp.Or(err, a.checkChangeRetention(alter.GetChangeRetentionMicroseconds()), a.checkErasureDeadline(alter.GetErasureDeadlineMicroseconds())); err != nil {
 		return err
 	}
 	if err := a.waitForChangeTime(ctx, table, alter); err != nil {

@@ -71,7 +71,7 @@ func (b *balancer) runPasses() {
 		}
 		planner := b.loads.newPlanner()
 		servers, regions := b.collectBalanceInput(planner)
-		plan = planner.PlanBalance(servers, regions, b.getSplitBytes(servers), plan.IsEqualizing)
+		plan = planner.PlanBalance(servers, regions, b.getSplitLimits(servers), plan.IsEqualizing)
 		b.executePlan(planner, plan, slices.DeleteFunc(coalescer.PlanPairs(regions, time.Now()), func(pair planning.RegionPair) bool {
 			return plan.IsPlanned[pair.Emptied] || plan.IsPlanned[pair.Neighbor]
 		}))
@@ -100,7 +100,7 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 				// A merge takes the later TTL clock, and a replay sets one for each region.
 				canMerge := !refusesMerge && isEmptied(region.Manifest, open.RegionReport) && !snapshot.GetTable(route.TableId).GetFreezesExpiry()
 				regions = append(regions, &planning.MovableRegion{
-					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: !b.lacksSplitKey.Get(route.RegionId),
+					RatedRegion: region, SizeBytes: open.FileBytes, OtherWindowBytes: open.OtherWindowBytes, CanSplit: !b.lacksSplitKey.Get(route.RegionId),
 					IsEmptied: canMerge, IsUnderReplicated: open.UnderReplicatedFileCount > 0,
 					IsDisplaced: isDisplaced[route.RegionId], RefusesMerge: refusesMerge,
 				})
@@ -114,19 +114,23 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 	return servers, regions
 }
 
-// getSplitBytes lowers the configured limit if the median disk is small.
-func (b *balancer) getSplitBytes(servers []*planning.Candidate) uint64 {
+// windowsPerRegion windows of the greatest size make a region split too, which bounds the time of its move.
+const windowsPerRegion = 8
+
+// getSplitLimits lowers the limit of a region if the median disk is small.
+func (b *balancer) getSplitLimits(servers []*planning.Candidate) planning.SplitLimits {
+	limits := planning.SplitLimits{WindowBytes: b.splitBytes, RegionBytes: windowsPerRegion * b.splitBytes}
 	var capacities []uint64
 	for _, server := range servers {
 		if sample := b.sampler.latestSamples.Get(server.Incarnation); sample != nil && sample.report.DiskCapacityBytes > 0 {
 			capacities = append(capacities, sample.report.DiskCapacityBytes)
 		}
 	}
-	if len(capacities) == 0 {
-		return b.splitBytes
+	if len(capacities) > 0 {
+		slices.Sort(capacities)
+		limits.RegionBytes = min(limits.RegionBytes, max(capacities[len(capacities)/2]/regionCapacityDivisor, 1<<20))
 	}
-	slices.Sort(capacities)
-	return min(b.splitBytes, max(capacities[len(capacities)/2]/regionCapacityDivisor, 1<<20))
+	return limits
 }
 
 // balanceStep is one split, move or coalescing of a pass.

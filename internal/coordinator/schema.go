@@ -50,11 +50,12 @@ func defineTable(name string, requestID uint64, create *pb.CreateTable) (table *
 	table = &pb.Table{Name: name, Schema: &pb.Schema{}, State: pb.Table_STATE_CREATING, CreationRequestId: requestID}
 	err = applyAlteration(table, &pb.AlterTable{SetFamilies: create.GetFamilies(), SetAttributes: create.GetAttributes()})
 	table.Schema.Version, table.Schema.ChangeRetentionMicroseconds = 1, create.GetChangeRetentionMicroseconds()
+	setErasureDeadline(table.Schema, create.GetErasureDeadlineMicroseconds())
 	return table, startKeys, err
 }
 
 // applyAlteration edits table. The schema version increases only when the
-// families or the change retention change.
+// families, the change retention or the erasure deadline change.
 func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 	if expected := alter.GetExpectedDefinition(); expected != nil &&
 		!proto.Equal(expected, &pb.TableDefinition{TableId: table.Id, SchemaVersion: table.Schema.Version, Attributes: table.Attributes}) {
@@ -125,6 +126,9 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 		if err := protection.CheckOperation(table, "a shorter change retention"); err != nil && schema.GetChangeRetention() < table.Schema.GetChangeRetention() {
 			return err
 		}
+	}
+	if alter.ErasureDeadlineMicroseconds != nil {
+		setErasureDeadline(schema, *alter.ErasureDeadlineMicroseconds)
 	}
 	if !proto.Equal(schema, table.Schema) {
 		schema.Version++

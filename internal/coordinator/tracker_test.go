@@ -122,11 +122,11 @@ func BenchmarkLargeCluster(b *testing.B) {
 		{"file references", func() { clusterView{State: state, index: tracker.index}.listFiles(2) }},
 		{"balance when even", func() {
 			planner := planningtest.MakePlanner(servers, regions)
-			planner.PlanBalance(planner.Eligible, movable, defaultSplitBytes, false)
+			planner.PlanBalance(planner.Eligible, movable, planning.SplitLimits{WindowBytes: defaultSplitBytes, RegionBytes: defaultSplitBytes}, false)
 		}},
 		{"balance with 20 new servers", func() {
 			planner := planningtest.MakePlanner(joined, regions)
-			planner.PlanBalance(planner.Eligible, movable, defaultSplitBytes, false)
+			planner.PlanBalance(planner.Eligible, movable, planning.SplitLimits{WindowBytes: defaultSplitBytes, RegionBytes: defaultSplitBytes}, false)
 		}},
 	} {
 		b.Run(step.name, func(b *testing.B) {

@@ -34,7 +34,8 @@ const (
 // MovableRegion is a region that the balancer may split or move.
 type MovableRegion struct {
 	RatedRegion
-	SizeBytes uint64
+	// OtherWindowBytes is the part of SizeBytes outside the largest time window.
+	SizeBytes, OtherWindowBytes uint64
 	// CanSplit is false after its owner found no split key.
 	CanSplit bool
 	// HasMovingLoad is set if the split that made it spread no load, as with ascending keys.
@@ -101,7 +102,7 @@ type balancePass struct {
 // PlanBalance plans one pass over servers and their movable regions: splits, and then moves
 // for request rates, for region counts and for disks. Each step sees the loads that the earlier
 // ones leave, and skips their regions. wasEqualizing is IsEqualizing of the previous pass.
-func (p *Planner) PlanBalance(servers []*Candidate, regions []*MovableRegion, splitBytes uint64, wasEqualizing bool) BalancePlan {
+func (p *Planner) PlanBalance(servers []*Candidate, regions []*MovableRegion, splitLimits SplitLimits, wasEqualizing bool) BalancePlan {
 	if len(servers) == 0 {
 		return BalancePlan{}
 	}
@@ -128,7 +129,7 @@ func (p *Planner) PlanBalance(servers []*Candidate, regions []*MovableRegion, sp
 	}
 	for _, server := range b.servers {
 		slices.SortStableFunc(server.owned, func(a, b *MovableRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
-		b.planSplits(server, splitBytes)
+		b.planSplits(server, splitLimits)
 		if b.isStillHot(server) {
 			b.planLoadMoves(server)
 		}
@@ -158,6 +159,13 @@ func (b *balancePass) isCountUneven(server *balanceServer) bool {
 	return math.Abs(float64(server.RegionCount)-b.meanCount) > max(1, countTolerance*b.meanCount)
 }
 
+// SplitLimits are the sizes above which a region splits. That of a time window bounds a compaction.
+type SplitLimits struct{ WindowBytes, RegionBytes uint64 }
+
+func (l SplitLimits) isExceededBy(region *MovableRegion) bool {
+	return region.SizeBytes > min(getSplitBytes(region.Route.RegionId, l.RegionBytes), region.OtherWindowBytes+getSplitBytes(region.Route.RegionId, l.WindowBytes))
+}
+
 // getSplitBytes gives each region its own limit in the last quarter of maxBytes, so that
 // regions of equal age do not split, and then compact, together.
 func getSplitBytes(regionID, maxBytes uint64) uint64 {
@@ -166,11 +174,11 @@ func getSplitBytes(regionID, maxBytes uint64) uint64 {
 
 // planSplits splits large regions, and on a hot server the regions that are too
 // busy for any server to receive.
-func (b *balancePass) planSplits(server *balanceServer, splitBytes uint64) {
+func (b *balancePass) planSplits(server *balanceServer, limits SplitLimits) {
 	splitCount := 0
 	for _, region := range server.owned {
 		byLoad := b.isStillHot(server) && !region.HasMovingLoad && region.RequestRate > max(b.meanRate, minExcessRate/2)
-		if region.CanSplit && splitCount < maxSplitsPerServer && (byLoad || region.SizeBytes > getSplitBytes(region.Route.RegionId, splitBytes)) {
+		if region.CanSplit && splitCount < maxSplitsPerServer && (byLoad || limits.isExceededBy(region)) {
 			b.Splits = append(b.Splits, Split{region, byLoad})
 			b.IsPlanned[region] = true
 			splitCount++

@@ -15,6 +15,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/planningtest"
 )
 
+var unlimitedSplits = planning.SplitLimits{WindowBytes: math.MaxUint64, RegionBytes: math.MaxUint64}
+
 func TestCreationIsEvenAndInterleaved(t *testing.T) {
 	regions := planningtest.MakeRegions(planningtest.MakeServers(60), 8000)
 	ownedCounts, copyCounts := map[uint64]int{}, map[uint64]int{}
@@ -111,7 +113,7 @@ func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []planni
 			movable = append(movable, &planning.MovableRegion{RatedRegion: region})
 		}
 		planner := planningtest.MakePlanner(servers, regions)
-		plan = planner.PlanBalance(planner.Eligible, movable, math.MaxUint64, plan.IsEqualizing)
+		plan = planner.PlanBalance(planner.Eligible, movable, unlimitedSplits, plan.IsEqualizing)
 		if len(plan.Moves) == 0 {
 			return moveCount
 		}
@@ -209,7 +211,7 @@ func TestBalancerEvensOutDisksAndThenRests(t *testing.T) {
 			for serverID, server := range planner.Candidates {
 				server.Disk.FreeBytes = capacities[serverID] - min(server.Disk.StoredBytes, capacities[serverID])
 			}
-			plan = planner.PlanBalance(planner.Eligible, movable, math.MaxUint64, plan.IsEqualizing)
+			plan = planner.PlanBalance(planner.Eligible, movable, unlimitedSplits, plan.IsEqualizing)
 			for _, move := range plan.Moves {
 				require.Contains(t, move.ReplicaIDs, move.Target.Id)
 				require.Equal(t, rackCount, placement.NewRing(servers).CountRacks(move.ReplicaIDs))
@@ -240,7 +242,7 @@ func TestAddedServersAreFilledWithFewCopiesAndManyPeers(t *testing.T) {
 			movable = append(movable, &planning.MovableRegion{RatedRegion: region})
 		}
 		planner := planningtest.MakePlanner(servers, regions)
-		plan = planner.PlanBalance(planner.Eligible, movable, math.MaxUint64, plan.IsEqualizing)
+		plan = planner.PlanBalance(planner.Eligible, movable, unlimitedSplits, plan.IsEqualizing)
 		for _, move := range plan.Moves {
 			manifest := move.Region.Manifest
 			copyCount += len(slices.DeleteFunc(slices.Clone(move.ReplicaIDs), func(serverID uint64) bool { return slices.Contains(manifest.ReplicaServerIds, serverID) }))

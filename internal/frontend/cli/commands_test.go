@@ -90,6 +90,9 @@ func checkTableCommands(t *testing.T, cluster *client.Client) {
 	require.Regexp(t, `plain:q=8-bytes! .*\n  total:q=-500 `, requireSuccess(t, "get totals r"))
 	require.Contains(t, requireSuccess(t, "scan totals"), "total:q=-500 ")
 	require.Contains(t, requireSuccess(t, "scan totals --hex"), "=fffffffffffffe0c ")
+	requireFailure(t, "table alter totals --erasure-deadline 1d", "7 days")
+	requireSuccess(t, "table alter totals --erasure-deadline 90d")
+	require.Contains(t, requireSuccess(t, "table list"), "(erasure deadline: 90d)")
 	requireSuccess(t, "table drop totals")
 }
 

@@ -93,16 +93,22 @@ func addChangeRetentionFlag(command *cobra.Command) *time.Duration {
 	return retention
 }
 
+func addErasureDeadlineFlag(command *cobra.Command) *time.Duration {
+	deadline := new(time.Duration)
+	command.Flags().Var((*longDuration)(deadline), "erasure-deadline", "let deleted and expired data stay on the disks this long, such as 90d, to rewrite old files less often; 7d by default and at least")
+	return deadline
+}
+
 func newTableCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "create TABLE --family NAME", Short: "Create a table", Args: requireArguments(1, 1),
 		Example: "  regiondb table create readings --family m --ttl 1y --splits-file splits.txt",
 	}
 	families, notation, getAttributes := addFamilyFlags(command), addNotationFlag(command), addProtectionFlag(command)
-	retention := addChangeRetentionFlag(command)
+	retention, erasureDeadline := addChangeRetentionFlag(command), addErasureDeadlineFlag(command)
 	splitsPath := command.Flags().String("splits-file", "", "`FILE` with one split key per line")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
-		spec := client.TableSpec{Name: arguments[0], Families: families.listFamilies(), Attributes: getAttributes(), ChangeRetention: *retention}
+		spec := client.TableSpec{Name: arguments[0], Families: families.listFamilies(), Attributes: getAttributes(), ChangeRetention: *retention, ErasureDeadline: *erasureDeadline}
 		if len(spec.Families) == 0 {
 			return errors.New("expected at least one --family")
 		}
@@ -158,8 +164,8 @@ func newTableAlterCommand() *cobra.Command {
 	families, getAttributes := addFamilyFlags(command), addProtectionFlag(command)
 	isConfirmed := command.Flags().Bool("yes", false, "drop families and apply limits that remove stored cells without asking")
 	dropped := command.Flags().StringSlice("drop-family", nil, "delete the family `NAME` with its cells; repeatable")
-	retention := addChangeRetentionFlag(command)
-	command.MarkFlagsOneRequired("change-retention", "family", "drop-family", "max-versions", "min-versions", "ttl", "deletion-protection")
+	retention, erasureDeadline := addChangeRetentionFlag(command), addErasureDeadlineFlag(command)
+	command.MarkFlagsOneRequired("change-retention", "erasure-deadline", "family", "drop-family", "max-versions", "min-versions", "ttl", "deletion-protection")
 	buildChange := func(run *invocation, table *client.Table, info client.TableInfo) (client.TableChange, error) {
 		families := *families // The change may be built again, for other families.
 		hasMaxVersions, hasTTL := command.Flags().Changed("max-versions"), command.Flags().Changed("ttl")
@@ -183,6 +189,9 @@ func newTableAlterCommand() *cobra.Command {
 		change := client.TableChange{DropFamilies: *dropped, SetAttributes: getAttributes()}
 		if command.Flags().Changed("change-retention") {
 			change.ChangeRetention = retention
+		}
+		if command.Flags().Changed("erasure-deadline") {
+			change.ErasureDeadline = erasureDeadline
 		}
 		for _, family := range families.listFamilies() {
 			old, found := existing[family.Name]
@@ -223,6 +232,7 @@ type jsonTable struct {
 	IsRestoreIncomplete    bool                    `json:"restore_incomplete,omitempty"`
 	IsProtected            bool                    `json:"deletion_protection,omitempty"`
 	ChangeRetentionSeconds float64                 `json:"change_retention_seconds,omitempty"`
+	ErasureDeadlineSeconds float64                 `json:"erasure_deadline_seconds,omitempty"`
 	IsFollower             bool                    `json:"read_only_copy,omitempty"`
 }
 
@@ -279,7 +289,7 @@ func newTableListCommand() *cobra.Command {
 			}
 			isProtected := len(table.Attributes[row.ProtectionAttribute]) > 0
 			encoded = append(encoded, jsonTable{
-				table.Name, encodeFamilies(table.Families), table.Grants, backup.IsRestoreIncomplete(table), isProtected, table.ChangeRetention.Seconds(), table.IsFollower,
+				table.Name, encodeFamilies(table.Families), table.Grants, backup.IsRestoreIncomplete(table), isProtected, table.ChangeRetention.Seconds(), table.ErasureDeadline.Seconds(), table.IsFollower,
 			})
 			label := table.Name
 			if isProtected {
@@ -287,6 +297,9 @@ func newTableListCommand() *cobra.Command {
 			}
 			if table.ChangeRetention > 0 {
 				label += fmt.Sprintf(" (change retention: %s)", formatLongDuration(table.ChangeRetention))
+			}
+			if table.ErasureDeadline > 0 {
+				label += fmt.Sprintf(" (erasure deadline: %s)", formatLongDuration(table.ErasureDeadline))
 			}
 			if table.IsFollower {
 				label += " (read-only copy)"

@@ -611,8 +611,6 @@ type FileReference struct {
 	PrecedesSchemaChange bool `protobuf:"varint,4,opt,name=precedes_schema_change,json=precedesSchemaChange,proto3" json:"precedes_schema_change,omitempty"`
 	// Highest issue time of the request ids in the side block; zero for none.
 	NewestRequestTime int64 `protobuf:"varint,5,opt,name=newest_request_time,json=newestRequestTime,proto3" json:"newest_request_time,omitempty"`
-	// The last TTL clock at which a cell of the file exists; zero if one never expires, and below cluster version 4.
-	LastExpiryTimestamp int64 `protobuf:"varint,18,opt,name=last_expiry_timestamp,json=lastExpiryTimestamp,proto3" json:"last_expiry_timestamp,omitempty"`
 	// Bytes of the file inside the bounds.
 	ReferencedBytes uint64 `protobuf:"varint,6,opt,name=referenced_bytes,json=referencedBytes,proto3" json:"referenced_bytes,omitempty"`
 	// Bytes of older files that this file's tombstones hide.
@@ -638,6 +636,8 @@ type FileReference struct {
 	// The newest cell timestamp, or the time of the flush or ingestion if that is earlier. It selects
 	// the file's time window. It is zero without cells, and below cluster version 4.
 	WindowTimestamp int64 `protobuf:"varint,17,opt,name=window_timestamp,json=windowTimestamp,proto3" json:"window_timestamp,omitempty"`
+	// The last TTL clock at which an expiring cell of the file exists; zero for none, and below cluster version 4.
+	LastExpiryTimestamp int64 `protobuf:"varint,18,opt,name=last_expiry_timestamp,json=lastExpiryTimestamp,proto3" json:"last_expiry_timestamp,omitempty"`
 	// A purge has begun, and has yet to apply the deletions of newer files to this one.
 	AwaitsPurge bool `protobuf:"varint,19,opt,name=awaits_purge,json=awaitsPurge,proto3" json:"awaits_purge,omitempty"`
 	// Bytes of this file whose rows an older file has too.
@@ -710,13 +710,6 @@ func (x *FileReference) GetPrecedesSchemaChange() bool {
 func (x *FileReference) GetNewestRequestTime() int64 {
 	if x != nil {
 		return x.NewestRequestTime
-	}
-	return 0
-}
-
-func (x *FileReference) GetLastExpiryTimestamp() int64 {
-	if x != nil {
-		return x.LastExpiryTimestamp
 	}
 	return 0
 }
@@ -801,6 +794,13 @@ func (x *FileReference) GetIsMarkedForErasure() bool {
 func (x *FileReference) GetWindowTimestamp() int64 {
 	if x != nil {
 		return x.WindowTimestamp
+	}
+	return 0
+}
+
+func (x *FileReference) GetLastExpiryTimestamp() int64 {
+	if x != nil {
+		return x.LastExpiryTimestamp
 	}
 	return 0
 }
@@ -899,8 +899,7 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x124\n" +
 	"\x16precedes_schema_change\x18\x04 \x01(\bR\x14precedesSchemaChange\x12.\n" +
-	"\x13newest_request_time\x18\x05 \x01(\x03R\x11newestRequestTime\x122\n" +
-	"\x15last_expiry_timestamp\x18\x12 \x01(\x03R\x13lastExpiryTimestamp\x12)\n" +
+	"\x13newest_request_time\x18\x05 \x01(\x03R\x11newestRequestTime\x12)\n" +
 	"\x10referenced_bytes\x18\x06 \x01(\x04R\x0freferencedBytes\x12!\n" +
 	"\fhidden_bytes\x18\a \x01(\x04R\vhiddenBytes\x12)\n" +
 	"\x10expiry_timestamp\x18\b \x01(\x03R\x0fexpiryTimestamp\x12#\n" +
@@ -913,7 +912,8 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x12has_no_result_data\x18\x0e \x01(\bR\x0fhasNoResultData\x122\n" +
 	"\x15inherited_result_time\x18\x0f \x01(\x03R\x13inheritedResultTime\x121\n" +
 	"\x15is_marked_for_erasure\x18\x10 \x01(\bR\x12isMarkedForErasure\x12)\n" +
-	"\x10window_timestamp\x18\x11 \x01(\x03R\x0fwindowTimestamp\x12!\n" +
+	"\x10window_timestamp\x18\x11 \x01(\x03R\x0fwindowTimestamp\x122\n" +
+	"\x15last_expiry_timestamp\x18\x12 \x01(\x03R\x13lastExpiryTimestamp\x12!\n" +
 	"\fawaits_purge\x18\x13 \x01(\bR\vawaitsPurge\x12#\n" +
 	"\roverlap_bytes\x18\x16 \x01(\x04R\foverlapBytes\x12*\n" +
 	"\x11first_change_time\x18\x14 \x01(\x03R\x0ffirstChangeTime\x12(\n" +

@@ -44,11 +44,18 @@ type Interval struct{ Start, End int }
 // IsEmpty reports whether i has no file.
 func (i Interval) IsEmpty() bool { return i.Start == i.End }
 
+// ListFiles returns the files of i in manifest.
+func (i Interval) ListFiles(manifest *pb.Manifest) []*pb.FileReference {
+	return manifest.Files[i.Start:i.End]
+}
+
 // Plan is the most useful compaction of a region.
 type Plan struct {
 	Inputs Interval
 	// NeedsFlush is set if the memtable may contribute to the cost of reads.
 	NeedsFlush bool
+	// BeginsPurge asks for BeginPurge, in place of a compaction of Inputs.
+	BeginsPurge bool
 	// Priority orders the plans of a server. Zero means that none is needed.
 	Priority float64
 }
@@ -62,45 +69,70 @@ func EstimateAvoidableCost(sourceCount, skippedCount int) uint64 {
 // SelectPlan chooses a compaction at the TTL clock now. Request ids below requestFloor
 // are obsolete.
 //
-// avoidableReadCost is the sum of EstimateAvoidableCost since the last full
-// compaction. Compacting when that reaches the compaction's own cost
-// never spends more than twice the optimum.
-func SelectPlan(manifest *pb.Manifest, now, requestFloor int64, avoidableReadCost uint64) Plan {
+// avoidableReadCost is the sum of EstimateAvoidableCost since the newest window was last compacted.
+// Compacting it when that reaches the cost of a full compaction never spends more than the reads have.
+func (p Policy) SelectPlan(manifest *pb.Manifest, now, requestFloor int64, avoidableReadCost uint64) Plan {
 	if inputs := SelectPrecedingFiles(manifest); !inputs.IsEmpty() {
 		return Plan{Inputs: inputs, Priority: math.Inf(1)}
 	}
 	if inputs := SelectMarkedFiles(manifest); !inputs.IsEmpty() {
 		return Plan{Inputs: inputs, Priority: float64(len(manifest.Files))}
 	}
-	totalBytes := SumReferencedBytes(manifest.Files)
-	readPressure := float64(avoidableReadCost) / (float64(totalBytes)*compactedByteCost + fixedCompactionCost)
-	plan := Plan{Inputs: SelectAllFiles(manifest), NeedsFlush: readPressure >= 1}
-	if !plan.NeedsFlush {
-		plan.Inputs = selectTier(manifest.Files, getGrowthFactor(manifest.RegionId))
-		if plan.Inputs.IsEmpty() {
-			plan.Inputs = selectObsoleteFiles(manifest.Files, now, requestFloor)
+	windows := p.ListWindows(manifest)
+	closed, open := windows[:len(windows)-1], windows[len(windows)-1]
+	readPressure := float64(avoidableReadCost) / (float64(SumReferencedBytes(manifest.Files))*compactedByteCost + fixedCompactionCost)
+	plan := Plan{Priority: float64(max(len(manifest.Files)-len(closed), 1)) * (1 + 10*readPressure)}
+	switch {
+	case AwaitsPurge(manifest.Files):
+		plan.Inputs = selectPurgeStep(manifest, windows)
+	case p.hasOverwrittenWindows(manifest, windows):
+		plan.Inputs = SelectAllFiles(manifest)
+	case readPressure >= 1:
+		plan.Inputs, plan.NeedsFlush = open, true
+	default:
+		if plan.Inputs = p.selectClosedWindow(manifest, closed, now); plan.Inputs.IsEmpty() {
+			plan.Inputs = selectWithinWindows(manifest, windows, now, requestFloor)
 		}
 		if plan.Inputs.IsEmpty() {
 			return Plan{}
 		}
 	}
-	plan.Priority = float64(max(len(manifest.Files), 1)) * (1 + 10*readPressure)
 	return plan
 }
 
 // SelectPlanAbove chooses among the files that are newer than the unreadable one at index.
 // It ignores their tombstones, which must stay for as long as that file does.
-func SelectPlanAbove(manifest *pb.Manifest, index int, now, requestFloor int64) Plan {
+func (p Policy) SelectPlanAbove(manifest *pb.Manifest, index int, now, requestFloor int64) Plan {
 	start := max(index+1, SelectPrecedingFiles(manifest).End)
-	files := manifest.Files[start:]
-	inputs := selectTier(files, getGrowthFactor(manifest.RegionId))
+	windows := slices.DeleteFunc(p.ListWindows(manifest), func(window Interval) bool { return window.End <= start })
+	if len(windows) == 0 {
+		return Plan{}
+	}
+	windows[0].Start = start
+	inputs := p.selectClosedWindow(manifest, windows[:len(windows)-1], now)
 	if inputs.IsEmpty() {
-		inputs = selectObsoleteFiles(files, now, requestFloor)
+		inputs = selectWithinWindows(manifest, windows, now, requestFloor)
 	}
 	if inputs.IsEmpty() {
 		return Plan{}
 	}
-	return Plan{Inputs: Interval{start + inputs.Start, start + inputs.End}, Priority: float64(len(files))}
+	return Plan{Inputs: inputs, Priority: float64(len(manifest.Files) - start - len(windows) + 1)}
+}
+
+// selectWithinWindows returns the newest tier, or else the oldest obsolete files.
+func selectWithinWindows(manifest *pb.Manifest, windows []Interval, now, requestFloor int64) Interval {
+	for _, window := range slices.Backward(windows) {
+		if tier := selectTier(manifest, window); !tier.IsEmpty() {
+			return tier
+		}
+	}
+	extension := getExpiryExtension(manifest.Schema)
+	for _, window := range windows {
+		if obsolete := selectObsoleteFiles(window.ListFiles(manifest), now, requestFloor, extension); !obsolete.IsEmpty() {
+			return Interval{window.Start + obsolete.Start, window.Start + obsolete.End}
+		}
+	}
+	return Interval{}
 }
 
 // SelectAllFiles returns the inputs of a full compaction.
@@ -127,18 +159,20 @@ func getGrowthFactor(regionID uint64) float64 {
 	return tierGrowthFactor + tierGrowthSpread*rand.New(rand.NewPCG(regionID, 0)).Float64()
 }
 
-// selectTier returns the tier with the most files.
-func selectTier(files []*pb.FileReference, growthFactor float64) (best Interval) {
-	if len(files) < SmallRegionFileCount && SumReferencedBytes(files) < smallRegionBytes {
+// selectTier returns the tier of window with the most files.
+func selectTier(manifest *pb.Manifest, window Interval) (best Interval) {
+	files := window.ListFiles(manifest)
+	if len(files) < minTierFileCount || len(files) < SmallRegionFileCount && SumReferencedBytes(files) < smallRegionBytes {
 		return Interval{}
 	}
+	growthFactor := getGrowthFactor(manifest.RegionId)
 	for start := range files {
 		var totalBytes, largestBytes uint64
 		for end := start + 1; end <= len(files); end++ {
 			size := max(files[end-1].ReferencedBytes, minTierFileBytes)
 			totalBytes, largestBytes = totalBytes+size, max(largestBytes, size)
 			if end-start >= max(minTierFileCount, best.End-best.Start) && float64(totalBytes) >= growthFactor*float64(largestBytes) {
-				best = Interval{start, end}
+				best = Interval{window.Start + start, window.Start + end}
 			}
 		}
 	}
@@ -147,7 +181,7 @@ func selectTier(files []*pb.FileReference, growthFactor float64) (best Interval)
 
 // selectObsoleteFiles returns the files that still hold the other half of a
 // split, or else one file whose cells or request ids have expired.
-func selectObsoleteFiles(files []*pb.FileReference, now, requestFloor int64) (selected Interval) {
+func selectObsoleteFiles(files []*pb.FileReference, now, requestFloor, expiryExtension int64) (selected Interval) {
 	for index, reference := range files {
 		if reference.ReferencedBytes < reference.File.SizeBytes {
 			selected.End = index + 1
@@ -157,8 +191,7 @@ func selectObsoleteFiles(files []*pb.FileReference, now, requestFloor int64) (se
 		return selected
 	}
 	if index := slices.IndexFunc(files, func(reference *pb.FileReference) bool {
-		return reference.ExpiryTimestamp != 0 && reference.ExpiryTimestamp < now ||
-			isMostlyRequestIDs(reference) && reference.NewestRequestTime < requestFloor
+		return hasOverdueCells(reference, now, expiryExtension) || isMostlyRequestIDs(reference) && reference.NewestRequestTime < requestFloor
 	}); index >= 0 {
 		return Interval{index, index + 1}
 	}

@@ -22,7 +22,7 @@ func TestTieringBoundsWriteAmplificationAndFileCount(t *testing.T) {
 	var maxFileCount, totalFileCount int
 	for range flushCount {
 		manifest.Files = append(manifest.Files, newReference(flushBytes))
-		for plan := SelectPlan(manifest, 0, 0, 0); plan.Priority > 0; plan = SelectPlan(manifest, 0, 0, 0) {
+		for plan := (Policy{}).SelectPlan(manifest, 0, 0, 0); plan.Priority > 0; plan = (Policy{}).SelectPlan(manifest, 0, 0, 0) {
 			output := newReference(SumReferencedBytes(manifest.Files[plan.Inputs.Start:plan.Inputs.End]))
 			manifest.Files = slices.Replace(manifest.Files, plan.Inputs.Start, plan.Inputs.End, output)
 			compactedBytes += output.ReferencedBytes
@@ -39,15 +39,15 @@ func TestRegionWhoseReadsPayMostIsCompactedFirst(t *testing.T) {
 	newManifest := func(fileCount int) *pb.Manifest {
 		return &pb.Manifest{Files: slices.Repeat([]*pb.FileReference{newReference(1 << 20)}, fileCount)}
 	}
-	require.Zero(t, SelectPlan(newManifest(3), 0, 0, 0).Priority)
-	require.Equal(t, Interval{0, 3}, SelectPlan(newManifest(3), 0, 0, 1e9).Inputs)
-	require.Greater(t, SelectPlan(newManifest(12), 0, 0, 0).Priority, SelectPlan(newManifest(6), 0, 0, 0).Priority)
-	require.Greater(t, SelectPlan(newManifest(6), 0, 0, 1e8).Priority, SelectPlan(newManifest(12), 0, 0, 0).Priority)
+	require.Zero(t, (Policy{}).SelectPlan(newManifest(3), 0, 0, 0).Priority)
+	require.Equal(t, Interval{0, 3}, (Policy{}).SelectPlan(newManifest(3), 0, 0, 1e9).Inputs)
+	require.Greater(t, (Policy{}).SelectPlan(newManifest(12), 0, 0, 0).Priority, (Policy{}).SelectPlan(newManifest(6), 0, 0, 0).Priority)
+	require.Greater(t, (Policy{}).SelectPlan(newManifest(6), 0, 0, 1e8).Priority, (Policy{}).SelectPlan(newManifest(12), 0, 0, 0).Priority)
 }
 
 func TestSmallRegionWaitsForMoreFiles(t *testing.T) {
 	planFiles := func(fileCount int, sizeBytes uint64) Interval {
-		return SelectPlan(&pb.Manifest{Files: slices.Repeat([]*pb.FileReference{newReference(sizeBytes)}, fileCount)}, 0, 0, 0).Inputs
+		return (Policy{}).SelectPlan(&pb.Manifest{Files: slices.Repeat([]*pb.FileReference{newReference(sizeBytes)}, fileCount)}, 0, 0, 0).Inputs
 	}
 	require.Equal(t, Interval{0, 4}, planFiles(4, 40<<10))
 	require.Zero(t, planFiles(9, 6<<10))
@@ -64,7 +64,7 @@ func TestRegionsOfEqualAgeCompactInDifferentCycles(t *testing.T) {
 		manifest := &pb.Manifest{RegionId: regionID}
 		for cycle := range cycleCount {
 			manifest.Files = append(manifest.Files, newReference(flushBytes))
-			for plan := SelectPlan(manifest, 0, 0, 0); plan.Priority > 0; plan = SelectPlan(manifest, 0, 0, 0) {
+			for plan := (Policy{}).SelectPlan(manifest, 0, 0, 0); plan.Priority > 0; plan = (Policy{}).SelectPlan(manifest, 0, 0, 0) {
 				output := newReference(SumReferencedBytes(manifest.Files[plan.Inputs.Start:plan.Inputs.End]))
 				manifest.Files = slices.Replace(manifest.Files, plan.Inputs.Start, plan.Inputs.End, output)
 				compactedBytes += output.ReferencedBytes
@@ -87,11 +87,10 @@ func TestDeletionOfAnySizeIsPurgedWithinTheMaximumAge(t *testing.T) {
 	require.True(t, Deletions{Age: MaxObsoleteAge}.IsPurgeDue(1<<40, 1))
 	require.True(t, Deletions{Age: MaxObsoleteAge}.IsPurgeDue(1000, 100_000))
 	require.True(t, Deletions{Age: time.Minute}.IsPurgeDue(1000, 1))
-	require.Equal(t, MaxObsoleteAge.Microseconds(), GetMaxExpiredAge((365 * 24 * time.Hour).Microseconds()))
+	require.Equal(t, MaxObsoleteAge.Microseconds(), GetMaxExpiredAge((365*24*time.Hour).Microseconds(), MaxObsoleteAge))
 }
 
 func TestObsoleteDataIsDueADayBeforeTheEndOfItsWeek(t *testing.T) {
-	const day = 24 * time.Hour
 	require.True(t, Deletions{HiddenBytes: 1, Age: 6 * day}.IsPurgeDue(1<<40, 1))
-	require.LessOrEqual(t, GetMaxExpiredAge((365 * day).Microseconds()), (6 * day).Microseconds())
+	require.LessOrEqual(t, GetMaxExpiredAge((365*day).Microseconds(), GetMaxObsoleteAge(nil)), (6 * day).Microseconds())
 }

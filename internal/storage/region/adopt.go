@@ -107,7 +107,7 @@ func (e *Engine) checkRows(ctx context.Context, source, adopted *pb.Manifest, co
 		}
 	}
 	checker := &rowChecker{pacer: output{job: e.newJob(ctx, row.Range{}, source, pb.FilePurpose_FILE_PURPOSE_BULK)}, schema: adopted.Schema}
-	if getShortestTTL(adopted.Schema) > 0 {
+	if adopted.Schema.GetShortestTTL() > 0 {
 		checker.expiryTime = getFlushedExpiryTime(adopted)
 	}
 	err := merge.Compact(ctx, set.fileSources, nil, merge.Retention{Schema: set.schema, Now: getFlushedExpiryTime(source)}, checker)

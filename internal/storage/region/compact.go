@@ -109,6 +109,9 @@ func (c *compactor) replaceFiles(ctx context.Context, selectFiles func(*pb.Manif
 	}
 	c.progress.Store(&compactionProgress{rewrite, compaction.SumReferencedBytes(set.manifest.Files[inputs.Start:inputs.End])})
 	defer c.progress.Store(nil)
+	if rewrite.isUntouchedByPurge(set, inputs) {
+		return r.UpdateManifest(ctx, func(manifest *pb.Manifest) { manifest.Files[inputs.Start].AwaitsPurge = false })
+	}
 	files, err := rewrite.compactFiles(inputs, horizon, &sortedFile{set: set, expiryTime: r.getExpiryTime(set, readPoint)})
 	if err != nil {
 		return err
@@ -140,8 +143,13 @@ func (c *compactor) replaceFiles(ctx context.Context, selectFiles func(*pb.Manif
 // timestamp, and their request ids that horizon does not cover.
 func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, next *sortedFile) ([]*pb.FileReference, error) {
 	next.olderCount = inputs.Start
-	for _, reference := range next.set.manifest.Files[inputs.Start:inputs.End] {
-		if reference.DeletionTimestamp != 0 || reference.HiddenBytes > 0 {
+	if next.purges = compaction.AwaitsPurge(inputs.ListFiles(next.set.manifest)); next.purges {
+		next.deletingSources = next.set.listDeletingSources(inputs.End)
+	}
+	completesPurge := compaction.CompletesPurge(next.set.manifest, inputs)
+	for _, reference := range inputs.ListFiles(next.set.manifest) {
+		next.windowTimestamp = max(next.windowTimestamp, reference.WindowTimestamp)
+		if compaction.HasDeletions(reference) && !completesPurge {
 			next.deletionTimestamp = min(cmp.Or(next.deletionTimestamp, deletedNow), cmp.Or(reference.DeletionTimestamp, deletedNow))
 		}
 		if inputs != compaction.SelectAllFiles(next.set.manifest) {
@@ -162,5 +170,6 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 			return nil, err
 		}
 	}
-	return j.mergeRows(next.set.listFileSources(inputs.Start, inputs.End), next)
+	unexpired := next.set.omitExpiredFiles(inputs, next.expiryTime)
+	return j.mergeRows(next.set.listFileSources(unexpired.Start, unexpired.End), next)
 }

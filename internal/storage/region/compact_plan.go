@@ -2,7 +2,6 @@ package region
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -16,12 +15,15 @@ func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
 	r.mutex.Lock()
 	requestFloor := r.requestIDs.GetStorageFloor()
 	r.mutex.Unlock()
-	now := r.durable.GetTime().GetExpiryTime()
+	now, policy := r.durable.GetTime().GetExpiryTime(), r.engine.config.Policy
 	if index := r.findNewestDamage(manifest, storedfile.DamageUnreadable); index >= 0 {
-		return compaction.SelectPlanAbove(manifest, index, now, requestFloor)
+		return policy.SelectPlanAbove(manifest, index, now, requestFloor)
 	}
-	plan := compaction.SelectPlan(manifest, now, requestFloor, c.avoidableReadCost.Load())
-	if purge := c.planPurge(manifest); purge.Priority > 0 && manifest.SchemaChange == nil {
+	plan := policy.SelectPlan(manifest, now, requestFloor, c.avoidableReadCost.Load())
+	// A purge that has begun ends before the next, and a requested full compaction replaces its steps.
+	isBusy := manifest.SchemaChange != nil || compaction.AwaitsPurge(manifest.Files)
+	if purge := c.planPurge(manifest); purge.Priority > 0 && !isBusy {
+		purge.BeginsPurge = purge.BeginsPurge && compaction.SelectMarkedFiles(manifest).IsEmpty()
 		purge.NeedsFlush, purge.Priority = purge.NeedsFlush || plan.NeedsFlush, max(purge.Priority, plan.Priority)
 		return purge
 	}
@@ -63,17 +65,18 @@ func (c *compactor) planOverdueRewrite(manifest *pb.Manifest, now int64) compact
 type planSummary struct {
 	manifest *pb.Manifest
 	// debtBytes is the input of the compaction that is due.
-	debtBytes uint64
+	debtBytes         uint64
+	unmergedFileCount int
 }
 
-func summarizePlan(manifest *pb.Manifest, plan compaction.Plan) *planSummary {
-	return &planSummary{manifest, compaction.SumReferencedBytes(manifest.Files[plan.Inputs.Start:plan.Inputs.End])}
+func (c *compactor) summarizePlan(manifest *pb.Manifest, plan compaction.Plan) *planSummary {
+	return &planSummary{manifest, compaction.SumReferencedBytes(plan.Inputs.ListFiles(manifest)), c.region.engine.countUnmergedFiles(manifest)}
 }
 
 // updatePlan is selectPlan for the scheduler.
 func (c *compactor) updatePlan(manifest *pb.Manifest) compaction.Plan {
 	plan := c.selectPlan(manifest)
-	c.lastPlan.Store(summarizePlan(manifest, plan))
+	c.lastPlan.Store(c.summarizePlan(manifest, plan))
 	return plan
 }
 
@@ -89,7 +92,7 @@ func (c *compactor) getDebtBytes(manifest *pb.Manifest) uint64 {
 	if last := c.getLastPlan(); last.manifest == manifest {
 		return last.debtBytes
 	}
-	return summarizePlan(manifest, c.selectPlan(manifest)).debtBytes
+	return c.summarizePlan(manifest, c.selectPlan(manifest)).debtBytes
 }
 
 // awaitsReplica reports whether the region's compactions should wait for a server that is
@@ -97,7 +100,7 @@ func (c *compactor) getDebtBytes(manifest *pb.Manifest) uint64 {
 // full disk needs do not wait.
 func (c *compactor) awaitsReplica(manifest *pb.Manifest) bool {
 	isDown := c.region.engine.config.IsServerDown
-	return isDown != nil && slices.ContainsFunc(manifest.ReplicaServerIds, isDown) && len(manifest.Files) < maxDeferredFileCount &&
+	return isDown != nil && slices.ContainsFunc(manifest.ReplicaServerIds, isDown) && c.region.engine.countUnmergedFiles(manifest) < maxDeferredFileCount &&
 		c.region.engine.checkSpace() == nil && manifest.SchemaChange == nil && compaction.SelectMarkedFiles(manifest).IsEmpty()
 }
 
@@ -108,39 +111,16 @@ func (c *compactor) runPlan(needsFlush bool) error {
 		}
 		defer c.avoidableReadCost.Store(0)
 	}
+	if c.selectPlan(c.region.GetManifest()).BeginsPurge {
+		return c.beginPurge(c.region.engine.lifetime)
+	}
 	// The files may have changed, so the plan is made again under the lock.
-	return c.compactSelectedFiles(c.region.engine.lifetime, func(manifest *pb.Manifest) compaction.Interval { return c.selectPlan(manifest).Inputs })
-}
-
-// planPurge returns a full compaction if the age rule makes one due for the deletions in
-// manifest and in the memtable. Those that free the largest share have the highest priority.
-func (c *compactor) planPurge(manifest *pb.Manifest) compaction.Plan {
-	r := c.region
-	var deletions compaction.Deletions
-	clusterTime, _ := r.engine.config.Clock.ReadTime()
-	addDeletions := func(hiddenBytes uint64, timestamp int64) {
-		deletions.HiddenBytes += hiddenBytes
-		if timestamp != 0 {
-			deletions.Age = max(deletions.Age, time.Duration(min(clusterTime-timestamp, compaction.MaxObsoleteAge.Microseconds()))*time.Microsecond)
-		} else if hiddenBytes > 0 { // a file of release 0.3.0
-			deletions.Age = max(deletions.Age, time.Since(r.engine.startTime))
+	return c.compactSelectedFiles(c.region.engine.lifetime, func(manifest *pb.Manifest) compaction.Interval {
+		if plan := c.selectPlan(manifest); !plan.BeginsPurge {
+			return plan.Inputs
 		}
-	}
-	for _, reference := range manifest.Files {
-		addDeletions(reference.HiddenBytes, reference.DeletionTimestamp)
-	}
-	plan, regionBytes := compaction.Plan{Inputs: compaction.SelectAllFiles(manifest)}, compaction.SumReferencedBytes(manifest.Files)
-	r.mutex.Lock()
-	if set := r.sources.Load(); set != nil && set.active.deletionTimestamp != 0 && !plan.Inputs.IsEmpty() {
-		plan.NeedsFlush = true
-		addDeletions(set.active.hiddenBytes.Load(), set.active.deletionTimestamp)
-	}
-	r.mutex.Unlock()
-	if !deletions.IsPurgeDue(regionBytes, len(r.engine.listRegions())) && (deletions.Age < fullDiskPurgeAge || r.engine.checkSpace() == nil) {
-		return compaction.Plan{}
-	}
-	plan.Priority = float64(len(manifest.Files)) * (1 + 10*min(float64(deletions.HiddenBytes)/float64(regionBytes+1), 1))
-	return plan
+		return compaction.Interval{}
+	})
 }
 
 // CancelDeferrableCompactions ends the compactions that would not start now, because a replica

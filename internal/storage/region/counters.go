@@ -98,6 +98,7 @@ func (e *Engine) GetCounters() Counters {
 // GetReport describes the region to the balancer. The caller knows about
 // replicas and sets UnderReplicatedFileCount.
 func (r *Region) GetReport() *pb.RegionReport {
+	otherWindowBytes := r.engine.config.Policy.SumOtherWindowBytes(r.GetManifest())
 	buffers, hasUnreadableFile := r.getBufferState(), r.findNewestDamage(r.GetManifest(), storedfile.DamageUnreadable) >= 0
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -107,7 +108,8 @@ func (r *Region) GetReport() *pb.RegionReport {
 		MemtableBytes: uint64(buffers.activeBytes + buffers.frozenBytes),
 		ReadCount:     r.counters.readCount.Load(), WriteCount: r.counters.writeCount.Load(),
 		ScannedRowCount: r.counters.scannedRowCount.Load(), HasUnreadableFile: hasUnreadableFile, Compaction: r.compactor.progress.Load().getReport(),
-		MarkedBytes: compaction.SumReferencedBytes(r.manifest.Files[:compaction.SelectMarkedFiles(r.manifest).End]),
+		OtherWindowBytes: otherWindowBytes,
+		MarkedBytes:      compaction.SumReferencedBytes(r.manifest.Files[:compaction.SelectMarkedFiles(r.manifest).End]),
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	WaitForMetastore func(context.Context) error
 	// GetClusterVersion returns the version that selects the format of new files. Nil selects the latest.
 	GetClusterVersion func() clusterversion.Version
+	// Policy is zero outside tests.
+	Policy compaction.Policy
 	// PreloadsFiles replaces the page cache, for Files that bypass it.
 	PreloadsFiles bool
 	// FlushBytes is the memtable size that triggers a flush, and BlockBytes the

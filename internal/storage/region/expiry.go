@@ -3,6 +3,7 @@ package region
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -50,7 +51,7 @@ func (v *versionReader) readCell() bool {
 
 // newExpiryTracker returns nil, which ignores all cells, if schema has no TTL.
 func newExpiryTracker(schema *pb.Schema) *expiryTracker {
-	if getShortestTTL(schema) == 0 {
+	if schema.GetShortestTTL() == 0 {
 		return nil
 	}
 	return &expiryTracker{schema: schema, deadline: noExpiry}
@@ -93,7 +94,7 @@ func getCellExpiry(family *pb.Family, timestamp int64, newerCount int) int64 {
 
 func (s *expiryTracker) addCell(family *pb.Family, timestamp int64, newerCount int) {
 	if expiry := getCellExpiry(family, timestamp, newerCount); expiry != noExpiry {
-		s.deadline = min(s.deadline, expiry+min(compaction.GetMaxExpiredAge(family.TtlMicroseconds), noExpiry-expiry))
+		s.deadline = min(s.deadline, expiry+min(compaction.GetMaxExpiredAge(family.TtlMicroseconds, compaction.MaxObsoleteAge), noExpiry-expiry))
 		s.lastExpiry = max(s.lastExpiry, expiry)
 	}
 }
@@ -107,12 +108,39 @@ func (s *expiryTracker) selectRewriteTime(now int64) int64 {
 	return max(min(s.deadline, s.lastExpiry), now+minExpiryDelay.Microseconds())
 }
 
+func (s *expiryTracker) getLastExpiry() int64 {
+	if s == nil {
+		return 0
+	}
+	return s.lastExpiry
+}
+
+// omitExpiredFiles removes from inputs the oldest files of s that have no cell at the TTL clock now, by their
+// metadata. Any other file must be read, because its tombstones may hide cells that have not expired.
+func (s *sourceSet) omitExpiredFiles(inputs compaction.Interval, now int64) compaction.Interval {
+	if inputs.Start > 0 {
+		return inputs
+	}
+	for ; !inputs.IsEmpty(); inputs.Start++ {
+		reference := s.manifest.Files[inputs.Start]
+		if reference.LastExpiryTimestamp == 0 || reference.PrecedesSchemaChange {
+			break
+		}
+		// A restore may have raised the limits under which LastExpiryTimestamp was computed.
+		properties, err := s.files[inputs.Start].reader.GetProperties()
+		if err != nil || slices.ContainsFunc(s.schema.Families, func(family *pb.Family) bool { return getCellExpiry(family, properties.MaxTimestamp, 0) >= now }) {
+			break
+		}
+	}
+	return inputs
+}
+
 // getVersionMergeInterval returns for how many microseconds the versions of a column may stay
 // in separate sources. It is zero unless a family has both a TTL and MinVersions.
 func getVersionMergeInterval(schema *pb.Schema) (interval int64) {
 	for _, family := range schema.Families {
 		if family.TtlMicroseconds > 0 && family.MinVersions > 0 {
-			interval = min(cmp.Or(interval, noExpiry), max(compaction.GetMaxExpiredAge(family.TtlMicroseconds), minExpiryDelay.Microseconds()))
+			interval = min(cmp.Or(interval, noExpiry), max(compaction.GetMaxExpiredAge(family.TtlMicroseconds, compaction.GetMaxObsoleteAge(schema)), minExpiryDelay.Microseconds()))
 		}
 	}
 	return interval

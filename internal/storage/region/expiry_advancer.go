@@ -43,7 +43,7 @@ func (a *expiryAdvancer) advanceClock() (lag int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.recordClockStep()
-	if !a.canAdvanceClock() || getShortestTTL(r.manifest.Schema) == 0 {
+	if !a.canAdvanceClock() || r.manifest.Schema.GetShortestTTL() == 0 {
 		return 0
 	}
 	set, now := r.sources.Load(), r.clock.GetWriteTime()

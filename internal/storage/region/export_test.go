@@ -29,3 +29,11 @@ func (r *Region) CountStoredRequestEntries() (entryCount int, err error) {
 	}
 	return entryCount, nil
 }
+
+// BeginPurge marks the files for a purge, whether or not one is due.
+func (r *Region) BeginPurge(ctx context.Context) error { return r.compactor.beginPurge(ctx) }
+
+// RunDuePlan runs the one step that the scheduler would start next.
+func (r *Region) RunDuePlan() error {
+	return r.compactor.runPlan(r.compactor.selectPlan(r.GetManifest()).NeedsFlush)
+}

@@ -125,7 +125,7 @@ func (r *Region) needsIdleFlush() bool {
 	if idleDuration < minIdleFlushDelay || r.engine.isCompactionPaused.Load() {
 		return false
 	}
-	ttl := getShortestTTL(r.GetManifest().Schema)
+	ttl := r.GetManifest().Schema.GetShortestTTL()
 	return ttl > 0 && idleDuration.Microseconds() >= min(ttl, maxIdleFlushDelay.Microseconds())
 }
 

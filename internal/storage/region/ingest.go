@@ -22,7 +22,7 @@ const (
 	// When a server's ingestions hold these shares of their limit, no other
 	// begins, then they are asked to commit, and then they are aborted.
 	ingestionBeginPercent, ingestionCommitPercent, ingestionAbortPercent = 60, 80, 100
-	// maxIngestedFileCount is the number of files at which a region's ingestions wait for its
+	// maxIngestedFileCount is the number of unmerged files at which a region's ingestions wait for its
 	// compactions. Each one adds a file, and stores the whole manifest again.
 	maxIngestedFileCount = 80
 )
@@ -100,7 +100,7 @@ func (r *Region) newIngestion() (*Ingestion, *pb.Manifest, error) {
 	switch err := cmp.Or(r.state.checkOwned(), r.writeLoad.checkGrowth()); {
 	case err != nil:
 		return nil, nil, err
-	case len(manifest.Files) >= maxIngestedFileCount:
+	case r.engine.countUnmergedFiles(manifest) >= maxIngestedFileCount:
 		return nil, nil, fmt.Errorf("ingest into region %d: its %d files are waiting for a compaction: %w", r.id, len(manifest.Files), ErrOverloaded)
 	case now.ClusterTime == 0:
 		return nil, nil, fmt.Errorf("ingest into region %d: %w", r.id, errNoClusterTime)

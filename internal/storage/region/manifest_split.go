@@ -31,6 +31,7 @@ func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
 			reference.StartKey, reference.EndKey = bounds.Start, bounds.End
 			reference.ReferencedBytes /= 2
 			reference.HiddenBytes /= 2
+			reference.OverlapBytes /= 2
 		}
 	}
 	// The compaction that follows a split finds out which halves have rows.

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 	"github.com/kobalt-grid/regiondb/internal/testing/model"
@@ -25,7 +26,7 @@ import (
 var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestEngineMatchesModel")
 
 // TestEngineMatchesModel applies random writes to a table of regions and to the
-// model, with ingestions, flushes, compactions, moves, splits, merges, schema changes and
+// model, with ingestions, flushes, compactions, steps of purges, moves, splits, merges, schema changes and
 // crashes in between, with and without standbys, and compares every reply.
 func TestEngineMatchesModel(t *testing.T) {
 	for seed := range *seedCount {
@@ -62,8 +63,13 @@ func runComparison(t *testing.T, seed uint64) {
 	c := &comparison{t: t, clock: regiontest.NewManualClock(startTime)}
 	c.generator = generator{Rand: rand.New(rand.NewPCG(seed, 0)), now: startTime}
 	c.keyCount, c.qualifierCount = []int{4, 16, 120}[c.IntN(3)], []int{2, 4, 40}[c.IntN(3)]
+	var policy compaction.Policy
+	if seed%3 > 0 { // The run then crosses 30 windows, which its overwrites do not merge.
+		policy = compaction.Policy{WindowDuration: 20 * stepTime * time.Microsecond, MinWindowBytes: 1, MaxOverlapPercent: 1000}
+	}
 	c.fixture = regiontest.NewFixture(region.Config{
-		Clock: &regiontest.Clock{Clock: c.clock}, BlockBytes: []int{64, 512, 0}[c.IntN(3)], FlushBytes: []int64{8 << 10, 0}[c.IntN(2)],
+		Policy: policy,
+		Clock:  &regiontest.Clock{Clock: c.clock}, BlockBytes: []int{64, 512, 0}[c.IntN(3)], FlushBytes: []int64{8 << 10, 0}[c.IntN(2)],
 	})
 	defer func() { c.fixture.Close() }()
 	if seed%4 == 3 {
@@ -83,6 +89,7 @@ func runComparison(t *testing.T, seed uint64) {
 		{110, c.writeRow}, {4, c.deleteRange}, {6, c.retryRequest}, {10, c.compareReads}, {12, c.flushRegion}, {1, c.compactRegion},
 		{1, c.moveRegion}, {2, c.splitRegion}, {2, c.coalesceRegions}, {1, c.changeSchema}, {2, c.crashServer},
 		{30, c.updateStandbys}, {3, c.ingestRow}, {2, c.warmTarget},
+		{3, c.beginPurge}, {10, c.runDuePlan},
 		{6, c.compactNewerFiles}, {2, func() { c.fixture.Engine.SetCompactionPaused(c.drawChance(60)) }},
 	} {
 		steps = append(steps, slices.Repeat([]func(){step.run}, step.weight)...)
@@ -293,6 +300,14 @@ func (c *comparison) compactRegion() {
 
 func (c *comparison) compactNewerFiles() {
 	require.NoError(c.t, c.getRegion(c.drawKey()).CompactNewerFiles(c.t.Context(), c.IntN(4), 1+c.IntN(3)))
+}
+
+func (c *comparison) beginPurge() {
+	require.NoError(c.t, c.getRegion(c.drawKey()).BeginPurge(c.t.Context()))
+}
+
+func (c *comparison) runDuePlan() {
+	require.NoError(c.t, c.getRegion(c.drawKey()).RunDuePlan())
 }
 
 func (c *comparison) updateStandbys() {

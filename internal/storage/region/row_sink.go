@@ -36,6 +36,11 @@ type sortedFile struct {
 	deletionTimestamp int64
 	// writeTimestamp replaces expiryTime as that field of the reference, unless it is zero.
 	writeTimestamp, inheritedResultTime int64
+	// windowTimestamp replaces the newest timestamp of the file's cells, unless it is zero.
+	windowTimestamp int64
+	// purges is set if the file must lose what deletingSources hide, and its needless tombstones.
+	purges          bool
+	deletingSources []merge.Source
 	// minHiddenBytes is what the deleted rows were measured to occupy in the older files.
 	minHiddenBytes uint64
 	// resetExpiryTime, unless zero, is the earlier TTL clock that the file's commit gives the region.
@@ -51,7 +56,11 @@ func (j *job) mergeRows(sources []merge.Source, next *sortedFile) ([]*pb.FileRef
 	defer sink.memory.releaseAll()
 	sink.rewriter = next.rewriter
 	retention := merge.Retention{Schema: next.set.schema, Now: next.expiryTime}
-	if err := merge.Compact(j.ctx, sources, next.set.listFileSources(0, next.olderCount), retention, sink); err != nil {
+	older, output := next.set.listFileSources(0, next.olderCount), merge.Output(sink)
+	if next.purges {
+		output = merge.NewEraser(j.ctx, next.deletingSources, older, retention, sink)
+	}
+	if err := merge.Compact(j.ctx, sources, older, retention, output); err != nil {
 		return nil, err
 	}
 	if sink.isEmpty() && len(next.requestIDs.Data) == 0 {
@@ -176,6 +185,7 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 	reference.IsMarkedForCompaction = int64(s.largestTombstoneBytes) > tombstoneLimitBytes
 	opened := j.engine.openFile(reference)
 	j.openFiles = append(j.openFiles, opened)
+	s.describeWindow(opened, next, properties.MaxTimestamp)
 	return []*pb.FileReference{reference}, opened.reader.Warm(j.ctx)
 }
 

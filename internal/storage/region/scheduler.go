@@ -250,7 +250,7 @@ func (e *Engine) needsUrgentCompaction() bool {
 	var debtBytes uint64
 	for _, r := range e.listRegions() {
 		last := r.compactor.getLastPlan()
-		if len(last.manifest.GetFiles()) >= urgentFileCount {
+		if last.unmergedFileCount >= urgentFileCount {
 			return true
 		}
 		debtBytes += last.debtBytes

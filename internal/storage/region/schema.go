@@ -106,13 +106,3 @@ func isExtension(previous, next *pb.Schema) bool {
 	}
 	return true
 }
-
-// getShortestTTL returns zero if no family has a TTL.
-func getShortestTTL(schema *pb.Schema) (microseconds int64) {
-	for _, family := range schema.Families {
-		if ttl := family.TtlMicroseconds; ttl > 0 && (microseconds == 0 || ttl < microseconds) {
-			microseconds = ttl
-		}
-	}
-	return microseconds
-}

@@ -1,0 +1,51 @@
+package region
+
+import (
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// overlapSampleCount rows of a new file are looked up in the older ones.
+const overlapSampleCount = 32
+
+// describeWindow sets the fields of a new file's reference that compaction.Policy.ListWindows and the expiry of whole files need.
+func (s *rowSink) describeWindow(written *file, next *sortedFile, maxCellTimestamp int64) {
+	j, reference := s.output.job, written.reference
+	if j.engine.isBelowVersion4() {
+		return
+	}
+	clusterTime, _ := j.engine.config.Clock.ReadTime()
+	if next.windowTimestamp != 0 {
+		maxCellTimestamp = next.windowTimestamp
+	}
+	if clusterTime != 0 { // A cell in the future would keep every later file in its window.
+		maxCellTimestamp = min(maxCellTimestamp, clusterTime)
+	} else if next.windowTimestamp == 0 {
+		maxCellTimestamp = 0
+	}
+	reference.WindowTimestamp, reference.LastExpiryTimestamp = max(maxCellTimestamp, 0), s.expiries.getLastExpiry()
+	if policy := j.engine.config.Policy; next.olderCount > 0 && reference.ReferencedBytes >= policy.GetMinWindowBytes() && len(policy.ListWindows(next.set.manifest)) > 1 {
+		reference.OverlapBytes = j.estimateOverlapBytes(written, next.set.files[:next.olderCount])
+	}
+}
+
+// estimateOverlapBytes only guides compaction, so an unreadable file counts as having no row.
+func (j *job) estimateOverlapBytes(written *file, older []*file) uint64 {
+	sizeBytes, _ := written.reader.EstimateSize(row.Range{})
+	strideBytes := sizeBytes/overlapSampleCount + 1
+	keys, _ := written.reader.SampleRowsBySize(j.ctx, strideBytes)
+	keys = slices.DeleteFunc(keys, func(key []byte) bool {
+		return !slices.ContainsFunc(older, func(olderFile *file) bool {
+			rowBytes, _ := olderFile.reader.EstimateRowSize(key, &row.Selection{})
+			return rowBytes > 0
+		})
+	})
+	return uint64(len(keys)) * strideBytes
+}
+
+// countUnmergedFiles is what the limits on the number of a region's files apply to.
+func (e *Engine) countUnmergedFiles(manifest *pb.Manifest) int {
+	return e.config.Policy.CountUnmergedFiles(manifest)
+}
