@@ -101,6 +101,9 @@ func (n Number) isSmallAt(scale int) bool { return n.large == nil && n.scale == 
 func addInt64(a, b int64) (sum int64, fits bool) { return a + b, (a+b < a) == (b < 0) }
 
 func addNumbers(a, b Number) Number {
+	if sum, fits := addInt64(a.small, b.small); fits && a.large == nil && b.isSmallAt(a.scale) {
+		return Number{small: sum, scale: a.scale}
+	}
 	scale := max(a.scale, b.scale)
 	left, leftFits := a.rescaleSmall(scale)
 	right, rightFits := b.rescaleSmall(scale)
@@ -112,6 +115,9 @@ func addNumbers(a, b Number) Number {
 }
 
 func compareNumbers(a, b Number) int {
+	if a.large == nil && b.isSmallAt(a.scale) {
+		return cmp.Compare(a.small, b.small)
+	}
 	scale := max(a.scale, b.scale)
 	left, leftFits := a.rescaleSmall(scale)
 	right, rightFits := b.rescaleSmall(scale)

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
@@ -98,17 +100,22 @@ type periodNamer struct {
 	location *time.Location
 	// The times from firstSeconds until before endSeconds are in the period of startSeconds.
 	firstSeconds, endSeconds, startSeconds int64
-	name                                   []byte
+	// The times from zoneStartSeconds until before zoneEndSeconds have the UTC offset offsetSeconds.
+	zoneStartSeconds, zoneEndSeconds, offsetSeconds int64
+	name                                            []byte
+	// The time of the last key is its bytes [timeStart, timeEnd).
+	timeStart, timeEnd int
 }
 
 // buildName returns the key up to its time, followed by the start of that time's period. The
 // time is the first digits after the prefix. The result is valid until the next call.
 func (n *periodNamer) buildName(query *Query, key []byte) (_ []byte, err error) {
-	isDigit := func(r rune) bool { return r >= '0' && r <= '9' }
 	start := min(len(key), query.PrefixLength)
-	start += max(bytes.IndexFunc(key[start:], isDigit), 0)
+	for start < len(key) && key[start]-'0' > 9 {
+		start++
+	}
 	end, seconds := start, int64(0)
-	for ; end < len(key) && isDigit(rune(key[end])); end++ {
+	for ; end < len(key) && key[end]-'0' <= 9; end++ {
 		if end-start < secondsDigitCount {
 			seconds = 10*seconds + int64(key[end]-'0')
 		}
@@ -125,13 +132,65 @@ func (n *periodNamer) buildName(query *Query, key []byte) (_ []byte, err error) 
 		}
 	}
 	if seconds < n.firstSeconds || seconds >= n.endSeconds {
-		local := time.Unix(seconds, 0).In(n.location)
-		_, periodEnd := query.Period.getBounds(local)
-		if _, transition := local.ZoneBounds(); !transition.IsZero() && transition.Before(periodEnd) {
-			periodEnd = transition
-		}
-		n.firstSeconds, n.endSeconds, n.startSeconds = seconds, periodEnd.Unix(), query.Period.findStart(local).Unix()
+		n.enterPeriod(query.Period, seconds)
 	}
+	n.timeStart, n.timeEnd = start, end
 	n.name = binary.BigEndian.AppendUint64(append(n.name[:0], key[:start]...), uint64(n.startSeconds))
 	return n.name, nil
+}
+
+// enterPeriod sets the period to the one that contains seconds.
+func (n *periodNamer) enterPeriod(period Period, seconds int64) {
+	if length := period.getUsualSeconds(); length > 0 && seconds+n.offsetSeconds >= 0 {
+		// Between two changes of the offset, hours and days need no calendar.
+		if start := seconds - (seconds+n.offsetSeconds)%length; start > n.zoneStartSeconds && start+length <= n.zoneEndSeconds {
+			n.firstSeconds, n.endSeconds, n.startSeconds = start, start+length, start
+			return
+		}
+	}
+	local := time.Unix(seconds, 0).In(n.location)
+	_, offset := local.Zone()
+	zoneStart, zoneEnd := local.ZoneBounds()
+	n.zoneStartSeconds, n.zoneEndSeconds, n.offsetSeconds = zoneStart.Unix(), zoneEnd.Unix(), int64(offset)
+	if zoneEnd.IsZero() {
+		n.zoneEndSeconds = math.MaxInt64
+	}
+	_, periodEnd := period.getBounds(local)
+	n.firstSeconds, n.endSeconds, n.startSeconds = seconds, min(periodEnd.Unix(), n.zoneEndSeconds), period.findStart(local).Unix()
+}
+
+// getUsualSeconds returns the length of a period within one UTC offset, or 0 if that varies.
+func (p Period) getUsualSeconds() int64 {
+	switch p {
+	case PeriodHour:
+		return 3600
+	case PeriodDay:
+		return 24 * 3600
+	default:
+		return 0
+	}
+}
+
+// countRunKeys returns how many keys of run are known to have the name of key, from that one on.
+// key is at index, and was the argument of the last buildName.
+func (n *periodNamer) countRunKeys(query *Query, key []byte, run *columnar.Run, index int) int {
+	switch restCount := run.End - index; {
+	case restCount == 1 || n.timeEnd < len(key)-run.Format.GetLength():
+		return restCount
+	case run.Format > columnar.MaxDecimalSuffix:
+		return 1
+	}
+	// The time ends the key, and increases by run.Step.
+	var keyTime uint64
+	for _, digit := range key[n.timeStart:] {
+		keyTime = 10*keyTime + uint64(digit-'0')
+	}
+	unitsPerSecond := uint64(powersOfTen[n.timeEnd-n.timeStart-secondsDigitCount])
+	lastTime := uint64(n.endSeconds) * unitsPerSecond
+	if !query.IsIntervalEnd {
+		lastTime--
+	}
+	// A larger time would carry into the digits before it.
+	lastTime = min(lastTime, uint64(powersOfTen[secondsDigitCount])*unitsPerSecond-1)
+	return 1 + int(min((lastTime-keyTime)/max(run.Step, 1), uint64(run.End-index-1)))
 }

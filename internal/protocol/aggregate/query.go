@@ -1,10 +1,10 @@
 package aggregate
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -45,57 +45,6 @@ func (q Query) Validate() error {
 	return err
 }
 
-// Reducer is the row.Reducer of one page. Its summaries are encoded groups.
-type Reducer struct {
-	Query Query
-	// group is the last one, which later rows may extend. It owns its Prefix.
-	group   Group
-	periods periodNamer
-	err     error
-	// InvalidKey is that of the first row whose value or time is invalid. InvalidPrefix
-	// names its group, unless its time is invalid. ValidRowCount rows precede it.
-	InvalidKey, InvalidPrefix []byte
-	ValidRowCount             int
-}
-
-// ReduceRow implements row.Reducer.
-func (r *Reducer) ReduceRow(buffer, key, value []byte) []byte {
-	if r.err != nil {
-		return buffer
-	}
-	group, prefix := &r.group, key[:min(len(key), r.Query.PrefixLength)]
-	if r.Query.Period != "" {
-		prefix, r.err = r.periods.buildName(&r.Query, key)
-	}
-	number, isValid := r.Query.Encoding.parseValue(value)
-	if !isValid {
-		r.err = r.Query.Encoding.newValueError(key, value)
-	}
-	if r.err != nil {
-		r.InvalidKey, r.InvalidPrefix = bytes.Clone(key), bytes.Clone(prefix)
-		return buffer
-	}
-	r.ValidRowCount++
-	switch {
-	case group.Count == 0:
-	case bytes.Equal(prefix, group.Prefix):
-		group.addValue(number)
-		return buffer
-	default:
-		buffer = group.appendEncoding(buffer)
-	}
-	*group = Group{append(group.Prefix[:0], prefix...), 1, number, number, number}
-	return buffer
-}
-
-// FinishPage appends the last group. Its error names the first row whose value or time is invalid.
-func (r *Reducer) FinishPage(buffer []byte) ([]byte, error) {
-	if r.group.Count > 0 {
-		buffer = r.group.appendEncoding(buffer)
-	}
-	return buffer, r.err
-}
-
 func (e Encoding) parseValue(value []byte) (number Number, isValid bool) {
 	switch {
 	case e == EncodingDecimal:
@@ -105,6 +54,11 @@ func (e Encoding) parseValue(value []byte) (number Number, isValid bool) {
 	default:
 		return number, e == EncodingNone
 	}
+}
+
+// readsNumbersOf reports whether parseValue makes of each value of format what convertNumber makes of its number.
+func (e Encoding) readsNumbersOf(format columnar.Format) bool {
+	return e == EncodingDecimal && format.Kind == columnar.KindDecimal || e == EncodingInt64 && format.Kind == columnar.KindInteger && format.Length == 8
 }
 
 func (e Encoding) newValueError(key, value []byte) error {

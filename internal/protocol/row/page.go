@@ -42,7 +42,7 @@ type layoutLocation struct{ prefix, start, end int }
 func (p *PageBuilder) Reset(buffer []byte) { p.ResetWithReducer(buffer, nil) }
 
 // ResetWithReducer is Reset for a page whose rows go to reducer, unless that is nil. Only
-// AppendRow and ReduceRow may add to such a page.
+// AppendRow, ReduceRow and ExtendPage may add to such a page.
 func (p *PageBuilder) ResetWithReducer(buffer []byte, reducer Reducer) {
 	p.buffer, p.start, p.rowCount, p.layoutCount = buffer, len(buffer), 0, 0
 	p.reducer, p.reducedBytes = reducer, 0
@@ -50,6 +50,15 @@ func (p *PageBuilder) ResetWithReducer(buffer []byte, reducer Reducer) {
 
 // HasReducer reports whether the page holds summaries instead of rows.
 func (p *PageBuilder) HasReducer() bool { return p.reducer != nil }
+
+// GetReducer returns the argument of ResetWithReducer.
+func (p *PageBuilder) GetReducer() Reducer { return p.reducer }
+
+// ExtendPage takes the result of appending rowCount records, or their summaries, to GetBuffer.
+// reducedBytes is the size that summarized rows count for.
+func (p *PageBuilder) ExtendPage(buffer []byte, rowCount, reducedBytes int) {
+	p.buffer, p.rowCount, p.reducedBytes = buffer, p.rowCount+rowCount, p.reducedBytes+reducedBytes
+}
 
 // ReduceRow passes a row's key and the value of its first cell to the page's Reducer.
 func (p *PageBuilder) ReduceRow(key, value []byte) {

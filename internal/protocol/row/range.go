@@ -16,14 +16,19 @@ type Range struct {
 
 // NewPrefixRange returns the range of the keys that begin with prefix.
 func NewPrefixRange(prefix []byte) Range {
+	return Range{Start: prefix, End: AppendPrefixEnd(nil, prefix)}
+}
+
+// AppendPrefixEnd appends the least key above all that begin with prefix, if there is one.
+func AppendPrefixEnd(buffer, prefix []byte) []byte {
 	for length := len(prefix); length > 0; length-- {
 		if prefix[length-1] != 0xff {
-			end := bytes.Clone(prefix[:length])
-			end[length-1]++
-			return Range{Start: prefix, End: end}
+			buffer = append(buffer, prefix[:length]...)
+			buffer[len(buffer)-1]++
+			break
 		}
 	}
-	return Range{Start: prefix}
+	return buffer
 }
 
 // AppendSuccessor appends the least key that is greater than key.

@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"bytes"
+	"math"
 	"sync/atomic"
 	"unsafe"
 
@@ -48,6 +49,8 @@ type Memtable struct {
 	// versions is apart from the keys, so that a search touches less memory.
 	versions        arena
 	rangeTombstones atomic.Pointer[rangeTombstones]
+	// maxTimestamp and math.MaxInt64-minTimestampComplement bound the timestamps of all cells.
+	maxTimestamp, minTimestampComplement atomic.Int64
 
 	// The remaining fields belong to the writer.
 
@@ -69,6 +72,7 @@ func (m *Memtable) FindMiddleKey() []byte { return m.rows.findMiddleKey() }
 // Put copies delta into the memtable as the write at timestamp. delta must
 // not be a result of combiner.
 func (m *Memtable) Put(delta *row.Delta, timestamp int64, retention merge.Retention, combiner *merge.Combiner) {
+	m.includeTimestamps(delta)
 	keyHash := merge.HashKey(delta.Key)
 	existing := m.index.findNode(&m.rows, delta.Key, keyHash)
 	if existing == nil {
@@ -96,6 +100,25 @@ func (m *Memtable) Put(delta *row.Delta, timestamp int64, retention merge.Retent
 	existing.newestVersion.Store(uint32(m.addVersion(delta, timestamp, previous, base)))
 	clear(inputs)
 	m.foldInputs = inputs
+}
+
+func (m *Memtable) includeTimestamps(delta *row.Delta) {
+	if !delta.HasCells() {
+		return
+	}
+	if complement := math.MaxInt64 - delta.MinTimestamp; complement > m.minTimestampComplement.Load() {
+		m.minTimestampComplement.Store(complement)
+	}
+	maxTimestamp := delta.MinTimestamp
+	if delta.Flags&row.MultiTimestamp != 0 {
+		var cells row.CellReader
+		for cells.Reset(&delta.Row); cells.Next(); {
+			maxTimestamp = max(maxTimestamp, cells.Cell.Timestamp)
+		}
+	}
+	if maxTimestamp > m.maxTimestamp.Load() {
+		m.maxTimestamp.Store(maxTimestamp)
+	}
 }
 
 // DeleteRange records the deletion of keys, which is not empty, at timestamp.

@@ -46,6 +46,7 @@ func (s *Snapshot) GetResidentFilter() merge.Filter { return nil }
 // GetScanProperties implements merge.Source.
 func (s *Snapshot) GetScanProperties(_ *merge.Request, properties *merge.ScanProperties) error {
 	properties.RangeTombstones, properties.HasNoRows = s.rangeTombstones.getRanges(), s.table.rows.head.Load() == 0
+	properties.Timestamps = merge.TimestampBounds{Min: math.MaxInt64 - s.table.minTimestampComplement.Load(), Max: s.table.maxTimestamp.Load()}
 	return nil
 }
 

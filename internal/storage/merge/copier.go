@@ -116,14 +116,14 @@ func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
 	return true, err
 }
 
-// isOverwritten is the function of that name for the entry of older, and a newest
+// isOverwritten is the Combiner's method of that name for the entry of older, and a newest
 // delta that has c.layout and minTimestamp.
 func (c *rowCopier) isOverwritten(older *cursor, minTimestamp int64) bool {
 	switch head := older.getEntry(); head.flags &^ byte(row.Complete) {
 	case EntryHasNoCells:
 		return true
 	case 0:
-		return c.plan.isSingleVersion && older.getMinTimestamp() <= minTimestamp && (older.layoutTag == c.getLayoutTag(head) || c.hasLayout(older))
+		return c.combiner.returnsOneVersion(c.plan) && older.getMinTimestamp() <= minTimestamp && (older.layoutTag == c.getLayoutTag(head) || c.hasLayout(older))
 	default:
 		return false
 	}

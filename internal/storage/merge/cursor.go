@@ -7,13 +7,14 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// cursor is the position of a merge in one source. It is in one of four states:
+// cursor is the position of a merge in one source. It is in one of five states:
 //
-//	            iterator  entries    key
-//	unopened    nil       empty      properties.Bound
-//	at a delta  open      empty      delta.Key
-//	in a batch  open      not empty  unused
-//	exhausted   any       empty      nil
+//	            marked by          key
+//	at a bound  isAtBound          properties.Bound
+//	at a delta                     delta.Key
+//	in a batch  entries not empty  unused
+//	in a block  isInBlock          that of inBlock
+//	exhausted                      nil
 type cursor struct {
 	// entries is a stack of the next entries of batch, with the current one on top. The
 	// iterator does not follow the moves within a batch.
@@ -29,14 +30,26 @@ type cursor struct {
 	iterator Iterator
 	// batchIterator is iterator, or nil if the source has no batches.
 	batchIterator BatchIterator
+	// blockIterator is iterator, or nil if the cursor never enters a block.
+	blockIterator        BlockIterator
+	inBlock              *blockCursor
+	isAtBound, isInBlock bool
+	// pendingBatchCount batches precede the next attempt to enter a block.
+	pendingBatchCount int
 
 	sourceIndex int
 	properties  ScanProperties
+	// isPassive and neededTimestamps are set by assignRoles.
+	isPassive        bool
+	neededTimestamps TimestampBounds
 }
 
 func (c *cursor) isInBatch() bool { return len(c.entries) > 0 }
 
-func (c *cursor) isOpen() bool { return c.isInBatch() || c.iterator != nil }
+// setBound moves the cursor to a key that none of its remaining rows precedes.
+func (c *cursor) setBound(bound []byte) {
+	c.key, c.entries, c.isAtBound, c.isInBlock = bound, c.entries[:0], true, false
+}
 
 // getEntry returns the current entry of a cursor that is in a batch.
 func (c *cursor) getEntry() *entry { return &c.entries[len(c.entries)-1] }
@@ -68,6 +81,7 @@ func (c *cursor) getLastKey() []byte {
 // and below, step is 1, or -1 in reverse.
 func (c *cursor) setDelta(delta *row.Delta, step, maxEntryCount int) {
 	c.delta, c.key, c.entries, c.layoutTag = delta, nil, c.entries[:0], 0
+	c.isAtBound, c.isInBlock = false, false
 	switch {
 	case delta == nil:
 	case c.batchIterator == nil:
@@ -86,10 +100,15 @@ func (c *cursor) setIndex(index, step, maxEntryCount int) {
 	c.batch.readEntries(c.entries, index, step)
 }
 
-// decodeDelta returns the current delta, and moves the iterator to it.
-func (c *cursor) decodeDelta() (*row.Delta, error) {
-	if c.isInBatch() {
+// decodeDelta returns the current delta. In a batch it moves the iterator to that. In a block
+// it may omit the cells that combiner does not select.
+func (c *cursor) decodeDelta(combiner *Combiner) (*row.Delta, error) {
+	switch {
+	case c.isInBatch():
 		return c.batchIterator.SeekIndex(int(c.getEntry().index))
+	case c.isInBlock:
+		return c.inBlock.decodeDelta(combiner), nil
+	default:
+		return c.delta, nil
 	}
-	return c.delta, nil
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -58,12 +59,14 @@ func (g *group) GetResidentFilter() Filter { return nil }
 
 func (g *group) GetScanProperties(request *Request, properties *ScanProperties) error {
 	var tombstones [][]row.Range
+	properties.Timestamps = TimestampBounds{Min: math.MaxInt64}
 	for _, source := range g.sources {
-		var member ScanProperties
+		member := ScanProperties{Timestamps: allTimestamps}
 		if err := source.GetScanProperties(request, &member); err != nil {
 			return err
 		}
 		tombstones = append(tombstones, member.RangeTombstones)
+		properties.Timestamps = TimestampBounds{min(properties.Timestamps.Min, member.Timestamps.Min), max(properties.Timestamps.Max, member.Timestamps.Max)}
 	}
 	properties.RangeTombstones = UniteRanges(tombstones...)
 	return nil

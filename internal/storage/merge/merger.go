@@ -1,6 +1,10 @@
 package merge
 
-import "github.com/kobalt-grid/regiondb/internal/protocol/row"
+import (
+	"bytes"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
 
 // merger is the k-way merge. For each key of request.Keys, in order, it yields the
 // deltas that make up the row, newest first. Take three sources:
@@ -37,11 +41,24 @@ type merger struct {
 	stats         Stats
 	// opening lists the cursors for openCursors.
 	opening []*cursor
+	scanRules
+	// suppliers are the cursors that are not passive, if there is a time range.
+	suppliers       []*cursor
+	narrowedRequest Request
+	boundary        []byte
 
 	// deltas are those of the current row: none if a range tombstone hides it.
 	deltas []row.Delta
 	// entryCount is the number of sources that deltas come from.
 	entryCount int
+}
+
+// scanRules let the merger of a Reader skip and defer work. They are zero in any other merger.
+type scanRules struct {
+	timeRange row.TimeRange
+	// blockCombiner is nil unless cursors may enter blocks.
+	blockCombiner     *Combiner
+	breakEvenRowCount int
 }
 
 // maxLookaheadCount covers a usual block.
@@ -66,8 +83,16 @@ func (m *merger) startRow() (bool, error) {
 			}
 			m.updateNextBoundary(key)
 		}
+		if m.winner.isPassive {
+			if supplierKey := m.getSupplierKey(); !bytes.Equal(key, supplierKey) {
+				if err := m.skipPassiveWinner(supplierKey); err != nil {
+					return false, err
+				}
+				continue
+			}
+		}
 		// A bound is not a row: a page that ended at one might barely advance.
-		if m.winner.isOpen() {
+		if !m.winner.isAtBound {
 			m.key, m.isInRow, m.entryCount = key, true, 0
 			m.deltas = m.deltas[:0]
 			return true, nil
@@ -93,7 +118,7 @@ func (m *merger) collectDeltas() (err error) {
 		switch {
 		case m.isWinnerHidden() || endsWithComplete(m.deltas):
 			err = m.skipEntries()
-		case !m.winner.isOpen():
+		case m.winner.isAtBound:
 			err = m.seekWinner()
 		default:
 			err = m.collectWinner()
@@ -103,7 +128,7 @@ func (m *merger) collectDeltas() (err error) {
 }
 
 func (m *merger) collectWinner() error {
-	delta, err := m.winner.decodeDelta()
+	delta, err := m.winner.decodeDelta(m.blockCombiner)
 	switch {
 	case err != nil:
 	case delta.Flags&row.Indirect != 0:
@@ -122,7 +147,7 @@ func (m *merger) collectWinner() error {
 func (m *merger) skipEntries() (err error) {
 	for err == nil && m.isInRow {
 		switch {
-		case !m.winner.isOpen():
+		case m.winner.isAtBound:
 			err = m.seekWinner()
 		case m.isWinnerHidden():
 			m.stats.SkippedCount++
@@ -143,11 +168,22 @@ func (m *merger) advanceWinner(entryCount int) error {
 		m.updatePath(winner.getEntry().sortKey)
 		return nil
 	}
+	if winner.isInBlock {
+		return m.advanceInBlock(entryCount)
+	}
 	if !winner.isInBatch() {
 		return m.moveWinner(winner.iterator.Next())
 	}
 	index := int(winner.getEntry().index) + entryCount*m.step
 	if index == winner.endIndex {
+		if winner.blockIterator != nil && m.consecutiveWinCount >= minRunWinCount {
+			switch isInBlock, err := m.tryBlock(); {
+			case err != nil:
+				return err
+			case isInBlock:
+				return m.advanceInBlock(entryCount)
+			}
+		}
 		return m.moveWinner(winner.batchIterator.SeekIndex(index))
 	}
 	winner.setIndex(index, m.step, m.getLookaheadCount())
@@ -172,9 +208,15 @@ func (m *merger) seekWinner() error {
 		return m.moveWinner(nil, nil)
 	case m.isWinnerHidden():
 		boundary = m.hiddenUntil
+	case m.winner.isPassive:
+		boundary = m.getBoundaryBefore(m.winner.key)
 	case m.isBacklogScan():
 		return m.openRemainingCursors()
 	}
+	return m.seekBoundary(boundary)
+}
+
+func (m *merger) seekBoundary(boundary []byte) error {
 	if err := m.openIterator(m.winner); err != nil {
 		return err
 	}
@@ -183,11 +225,14 @@ func (m *merger) seekWinner() error {
 
 // moveWinner takes the results of a call that has moved the winner's iterator.
 func (m *merger) moveWinner(delta *row.Delta, err error) error {
-	if err == nil {
-		m.winner.setDelta(delta, m.step, m.getLookaheadCount())
-		m.restoreOrder()
+	if err != nil {
+		return err
 	}
-	return err
+	if !m.winner.isInBlock || delta == nil || !m.enterBlock() {
+		m.winner.setDelta(delta, m.step, m.getLookaheadCount())
+	}
+	m.restoreOrder()
+	return nil
 }
 
 func endsWithComplete(deltas []row.Delta) bool {

@@ -180,20 +180,25 @@ func writeRandomFile(t *testing.T, g *generator, files *store, expected *model.T
 func compareRandomReads(t *testing.T, g *generator, files *store, expected *model.Table) {
 	selection := g.drawSelection(files.retention.Now)
 	files.maxTailCount = g.IntN(len(files.sources) + 1)
-	getExpectedRows := func(keys row.Range) (rows []string) {
-		for _, expectedRow := range expected.Scan(keys, selection) {
-			rows = append(rows, formatRow(expectedRow.Key, expectedRow.Cells))
-		}
-		return rows
-	}
 	for range 4 {
 		key := g.drawKey()
-		require.Equal(t, getExpectedRows(newRange(key, key+"\x00")), files.getRows(key, selection), "key=%q, selection=%+v", key, selection)
+		require.Equal(t, formatModelRows(expected, newRange(key, key+"\x00"), selection), files.getRows(key, selection), "key=%q, selection=%+v", key, selection)
 	}
 	keys, reverse := g.drawRange(), g.IntN(2) == 0
 	limits := merge.Limits{RowCount: selectOne(g, 0, 0, 1, 7), Bytes: selectOne(g, 0, 0, 1, 300), DeltaCount: selectOne(g, 0, 1, 5)}
+	compareScan(t, files, expected, keys, reverse, limits, selection)
+}
+
+func formatModelRows(expected *model.Table, keys row.Range, selection *row.Selection) (rows []string) {
+	for _, expectedRow := range expected.Scan(keys, selection) {
+		rows = append(rows, formatRow(expectedRow.Key, expectedRow.Cells))
+	}
+	return rows
+}
+
+func compareScan(t *testing.T, files *store, expected *model.Table, keys row.Range, reverse bool, limits merge.Limits, selection *row.Selection) {
 	files.checkReducedRows(expected, keys, cmp.Or(limits.RowCount, math.MaxInt32), selection)
-	expectedRows := getExpectedRows(keys)
+	expectedRows := formatModelRows(expected, keys, selection)
 	if reverse {
 		slices.Reverse(expectedRows)
 	}

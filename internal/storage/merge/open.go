@@ -27,7 +27,7 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 	if request.Reverse {
 		m.step = -1
 	}
-	m.cursors, m.tombstoneSets, m.opening = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0], m.opening[:0]
+	m.cursors, m.tombstoneSets, m.opening, m.suppliers = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0], m.opening[:0], m.suppliers[:0]
 	for index, source := range sources {
 		if err := m.addCursor(index, source); err != nil {
 			return err
@@ -36,6 +36,20 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 	if tail != nil {
 		if err := m.addCursor(len(sources), tail); err != nil {
 			return err
+		}
+	}
+	if !m.timeRange.IsUnbounded() {
+		m.assignRoles(m.timeRange)
+	}
+	near, _ := m.orderBoundaries(request.Keys)
+	for index := range m.cursors {
+		// A bound that precedes the request's keys says nothing.
+		switch current := &m.cursors[index]; {
+		case len(current.key) > 0 && (len(near) == 0 || m.hasReached(current.key, near)):
+		case current.isPassive && len(near) > 0:
+			current.key = near
+		default:
+			m.opening = append(m.opening, current)
 		}
 	}
 	if len(m.cursors) == 0 {
@@ -53,26 +67,20 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 func (m *merger) addCursor(sourceIndex int, source PropertiesProvider) error {
 	next := &m.cursors[:len(m.cursors)+1][len(m.cursors)]
 	properties := &next.properties
-	properties.RangeTombstones, properties.Bound, properties.HasNoRows = nil, properties.Bound[:0], false
+	properties.resetProperties()
 	if err := source.GetScanProperties(m.request, properties); err != nil {
 		if m.isSourceHidden(source) {
 			return nil
 		}
 		return err
 	}
-	near, far := m.orderBoundaries(m.request.Keys)
-	hasBound := len(properties.Bound) > 0
-	hasRows := !properties.HasNoRows && (!hasBound || !m.hasReached(properties.Bound, far))
-	if hasRows {
+	if _, far := m.orderBoundaries(m.request.Keys); !properties.HasNoRows && (len(properties.Bound) == 0 || !m.hasReached(properties.Bound, far)) {
 		m.cursors = m.cursors[:len(m.cursors)+1]
-		next.key, next.sourceIndex = properties.Bound, sourceIndex
+		next.setBound(properties.Bound)
+		next.sourceIndex, next.isPassive, next.neededTimestamps = sourceIndex, false, allTimestamps
 	}
 	if len(properties.RangeTombstones) > 0 {
 		m.tombstoneSets = append(m.tombstoneSets, tombstoneSet{tombstones: properties.RangeTombstones, firstCursor: len(m.cursors)})
-	}
-	// A bound that precedes the request's keys says nothing.
-	if hasRows && (!hasBound || len(near) > 0 && !m.hasReached(properties.Bound, near)) {
-		m.opening = append(m.opening, next)
 	}
 	return nil
 }
@@ -97,6 +105,9 @@ func (m *merger) closeSources() {
 	for index := range m.cursors {
 		if current := &m.cursors[index]; current.iterator != nil {
 			current.iterator.Close()
+			if current.inBlock != nil {
+				current.inBlock.releaseCursor()
+			}
 			*current = cursor{sourceIndex: current.sourceIndex, properties: current.properties, entries: current.entries[:0]}
 		}
 	}
@@ -119,6 +130,14 @@ func (m *merger) openIterator(current *cursor) error {
 	}
 	current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
 	current.batchIterator, _ = current.iterator.(BatchIterator)
+	if m.blockCombiner != nil {
+		current.blockIterator, _ = current.iterator.(BlockIterator)
+	}
+	if needed := current.neededTimestamps; needed != allTimestamps {
+		if restricted, hasBlocks := current.iterator.(BlockIterator); hasBlocks {
+			restricted.RestrictTimestamps(needed.Min, needed.Max)
+		}
+	}
 	m.stats.SourceCount++
 	return nil
 }
@@ -127,7 +146,7 @@ func (m *merger) openIterator(current *cursor) error {
 func (m *merger) openRemainingCursors() error {
 	m.opening = m.opening[:0]
 	for index := range m.cursors {
-		if current := &m.cursors[index]; !current.isOpen() && current.key != nil {
+		if current := &m.cursors[index]; current.isAtBound && !current.isPassive {
 			m.opening = append(m.opening, current)
 		}
 	}

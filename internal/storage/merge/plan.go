@@ -65,8 +65,11 @@ func (c *Combiner) getPlan(layout []byte) *layoutPlan {
 // getMinTimestamp returns the lowest timestamp that every kept column of plan
 // retains and the selection accepts.
 func (c *Combiner) getMinTimestamp(plan *layoutPlan) int64 {
-	return max(max(c.retention.Now, c.overdueTime)-plan.ttl, c.selection.TimeRange.Start)
+	return max(c.getExpiryTime()-plan.ttl, c.selection.TimeRange.Start)
 }
+
+// getExpiryTime returns the time at which a cell must still exist to be returned without further checks.
+func (c *Combiner) getExpiryTime() int64 { return max(c.retention.Now, c.overdueTime) }
 
 // applyPlan sets c.result to the combination of deltas if that is the newest
 // delta, whole or without some columns. It reports whether it did.
@@ -79,19 +82,14 @@ func (c *Combiner) applyPlan(deltas []row.Delta) bool {
 		c.result = *newest
 		return len(deltas) == 1
 	}
-	hasOlderCells := false
-	for index := 1; index < len(deltas); index++ {
-		if !isOverwritten(&deltas[index], newest) {
-			return false
-		}
-		hasOlderCells = hasOlderCells || len(deltas[index].Data) > 0
-	}
 	if len(newest.Layout) > maxPlannedLayoutBytes {
 		return false
 	}
 	plan := c.getPlan(newest.Layout)
-	if hasOlderCells && !plan.isSingleVersion {
-		return false
+	for index := 1; index < len(deltas); index++ {
+		if !c.isOverwritten(&deltas[index], newest.MinTimestamp, plan) {
+			return false
+		}
 	}
 	isUniform := newest.Flags&row.MultiTimestamp == 0
 	endTimestamp := c.selection.TimeRange.End
@@ -110,9 +108,14 @@ func (c *Combiner) applyPlan(deltas []row.Delta) bool {
 	return isUniform
 }
 
-// isOverwritten reports whether older has no tombstone, and newest has a version at
-// least as new for each of its cells.
-func isOverwritten(older, newest *row.Delta) bool {
-	return len(older.Tombstones) == 0 && (len(older.Data) == 0 || older.Flags&row.MultiTimestamp == 0 &&
-		older.MinTimestamp <= newest.MinTimestamp && string(older.Layout) == string(newest.Layout))
+// isOverwritten reports whether older has no tombstone, and a newer delta with the layout of
+// plan and no cell below minTimestamp replaces each of its cells in the result.
+func (c *Combiner) isOverwritten(older *row.Delta, minTimestamp int64, plan *layoutPlan) bool {
+	return len(older.Tombstones) == 0 && (len(older.Data) == 0 || c.returnsOneVersion(plan) && older.Flags&row.MultiTimestamp == 0 &&
+		older.MinTimestamp <= minTimestamp && (string(older.Layout) == string(plan.layout) || string(older.Layout) == string(plan.keptLayout)))
+}
+
+// returnsOneVersion reports whether a result has only the newest selected version of each kept column of plan.
+func (c *Combiner) returnsOneVersion(plan *layoutPlan) bool {
+	return plan.isSingleVersion || c.selection.MaxVersions == 1
 }

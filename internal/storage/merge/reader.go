@@ -77,6 +77,9 @@ type Reader struct {
 	// unselectedCount is the work of a scan that yielded no row, besides the skipped entries.
 	unselectedCount int
 	resumeKey       []byte
+	// runReducer is nil, or the reducer of the scan's page.
+	runReducer      RunReducer
+	lastKey, layout []byte
 }
 
 func (r *Reader) setQuery(query *Query) {
@@ -165,7 +168,8 @@ func getDeltas(sources []Source, request *Request, deltas []row.Delta, outcomes 
 
 // resolveRow returns what a reader sees of deltas, or nil if that is no cell.
 func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
-	if len(deltas) == 0 {
+	if len(deltas) == 0 || !r.combiner.selection.TimeRange.IsUnbounded() && isOutsideTimeRange(deltas, r.combiner.selection.TimeRange) {
+		r.finishRowCharge()
 		return nil, nil
 	}
 	key, keysOnly, maxBytes := deltas[0].Key, r.combiner.selection.KeysOnly, fragmentBytes
@@ -184,8 +188,7 @@ func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.request.Memory.Uncharge(r.request.rowChargeBytes)
-	r.request.rowChargeBytes = 0
+	r.finishRowCharge()
 	if len(result.Data) == 0 {
 		return nil, nil
 	}
@@ -196,6 +199,11 @@ func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 		result.Row = row.Row{Key: key}
 	}
 	return &result.Row, nil
+}
+
+func (r *Reader) finishRowCharge() {
+	r.request.Memory.Uncharge(r.request.rowChargeBytes)
+	r.request.rowChargeBytes = 0
 }
 
 func sumDeltaBytes(deltas []row.Delta) (byteCount int) {

@@ -53,9 +53,10 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	}
 
 	merger := &r.merger
+	merger.scanRules = r.selectScanRules(page)
 	defer merger.closeSources()
 	err = errTailReached
-	if query.TailCount > 0 && r.request.Access == AccessPoint {
+	if query.TailCount > 0 && r.request.Access == AccessPoint && merger.timeRange.IsUnbounded() {
 		err = r.mergePage(query.Sources[:len(query.Sources)-query.TailCount], query.Tail, limits, page)
 	}
 	if errors.Is(err, errTailReached) {
@@ -82,6 +83,20 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 		r.resumeKey = row.AppendSuccessor(r.resumeKey[:0], merger.key)
 	}
 	return r.resumeKey, false, nil
+}
+
+// selectScanRules also sets runReducer.
+func (r *Reader) selectScanRules(page *row.PageBuilder) scanRules {
+	selection := &r.combiner.selection
+	rules := scanRules{timeRange: selection.TimeRange, breakEvenRowCount: pageBreakEvenRowCount}
+	r.runReducer, _ = page.GetReducer().(RunReducer)
+	if r.runReducer != nil {
+		rules.breakEvenRowCount = reducerBreakEvenRowCount
+	}
+	if r.request.Access == AccessScan && !selection.ReducesCells() && (!page.HasReducer() || r.runReducer != nil && !r.request.Reverse) {
+		rules.blockCombiner = &r.combiner
+	}
+	return rules
 }
 
 var errPageEndsBeforeRow = errors.New("the page is complete without the merger's current row")
@@ -123,6 +138,8 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		switch winner := merger.winner; {
 		case !hasRow:
 			return err
+		case winner.isInBlock && !merger.isWinnerHidden():
+			err = r.passRun(Limits{endRowCount - page.GetRowCount(), endSize - previousSize, limits.DeltaCount - merger.stats.SkippedCount - r.unselectedCount}, page)
 		case !winner.isInBatch() || merger.isWinnerHidden():
 			err = r.combineRow(page)
 		case winner.getEntry().flags == rowTombstoneFlags:

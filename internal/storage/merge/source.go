@@ -119,6 +119,12 @@ type ScanProperties struct {
 	Bound []byte
 	// HasNoRows is set if the source has no delta in Request.Keys.
 	HasNoRows bool
+	// Timestamps arrives unbounded.
+	Timestamps TimestampBounds
+}
+
+func (p *ScanProperties) resetProperties() {
+	p.RangeTombstones, p.Bound, p.HasNoRows, p.Timestamps = nil, p.Bound[:0], false, allTimestamps
 }
 
 // Iterator yields one delta per key in one direction, and nil at the end. It

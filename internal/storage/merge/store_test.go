@@ -22,6 +22,8 @@ type store struct {
 	t          require.TestingT
 	retention  merge.Retention
 	blockBytes int
+	// selectsBestCodec is set for files as a server writes them.
+	selectsBestCodec bool
 	// maxTailCount limits the oldest files that a query describes together.
 	maxTailCount int
 	cache        *blockcache.Cache
@@ -57,7 +59,7 @@ func (s *store) deleteRange(keys row.Range) {
 func (s *store) writeFile(write func(*sstable.Writer)) merge.Source {
 	file := &sstabletest.File{}
 	writer := sstable.NewWriter(file, s.blockBytes)
-	writer.SelectsCodecAtRandom = true
+	writer.SelectsCodecAtRandom = !s.selectsBestCodec
 	write(writer)
 	_, err := writer.Finish()
 	require.NoError(s.t, err)
@@ -141,6 +143,10 @@ func (s *store) formatPage(page *row.PageBuilder) []string {
 	for reader.Reset(page.GetPage()); reader.Next(); {
 		cells, err := reader.Row.AppendCells(nil)
 		require.NoError(s.t, err)
+		// A digest depends on this, and a lower timestamp would be that of a cell that is not selected.
+		if len(cells) > 0 && !slices.ContainsFunc(cells, func(cell row.Cell) bool { return cell.Timestamp == reader.Row.MinTimestamp }) {
+			require.Failf(s.t, "wrong MinTimestamp", "row %q has no cell at MinTimestamp=%d", reader.Row.Key, reader.Row.MinTimestamp)
+		}
 		rows = append(rows, formatRow(string(reader.Row.Key), cells))
 	}
 	require.NoError(s.t, reader.Err())

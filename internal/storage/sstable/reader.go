@@ -168,7 +168,7 @@ func (r *Reader) GetScanProperties(request *merge.Request, properties *merge.Sca
 	if err != nil {
 		return err
 	}
-	properties.RangeTombstones = file.rangeTombstones
+	properties.RangeTombstones, properties.Timestamps = file.rangeTombstones, merge.TimestampBounds{Min: file.MinTimestamp, Max: file.MaxTimestamp}
 	keys := request.Keys
 	if file.isClipped {
 		keys = keys.Intersect(r.bounds)

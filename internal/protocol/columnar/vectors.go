@@ -1,0 +1,104 @@
+package columnar
+
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// Vectors is the selected columns of a Block. It decodes each vector at its first use and keeps
+// it, so many short ranges of a block cost no more than one long range.
+type Vectors struct {
+	Block *Block
+	// ColumnSet has the selected columns.
+	ColumnSet uint64
+	// codes and numbers have an element for each of Block.Columns, which is empty until it is decoded.
+	codes, numbers [][]int64
+}
+
+// Reset selects columnSet of block. The result is valid until the block's next Reset.
+func (v *Vectors) Reset(block *Block, columnSet uint64) {
+	v.Block, v.ColumnSet = block, columnSet
+	v.codes, v.numbers = resizeSlice(v.codes, len(block.Columns)), resizeSlice(v.numbers, len(block.Columns))
+	for position := range block.Columns {
+		v.codes[position], v.numbers[position] = v.codes[position][:0], v.numbers[position][:0]
+	}
+}
+
+// IterateColumns yields the selected columns and their positions in Block.Columns.
+func (v *Vectors) IterateColumns() iter.Seq2[int, *Column] {
+	return func(yield func(int, *Column) bool) {
+		for rest := v.ColumnSet; rest != 0; rest &= rest - 1 {
+			if position := bits.TrailingZeros64(rest); !yield(position, &v.Block.Columns[position]) {
+				return
+			}
+		}
+	}
+}
+
+// HasAllColumns reports whether every column of the block is selected.
+func (v *Vectors) HasAllColumns() bool { return bits.OnesCount64(v.ColumnSet) == len(v.Block.Columns) }
+
+// GetCodes returns the code of each row in the column at position.
+func (v *Vectors) GetCodes(position int) []int64 {
+	if len(v.codes[position]) == 0 {
+		v.codes[position] = resizeSlice(v.codes[position], v.Block.count)
+		v.Block.Columns[position].DecodeCodes(0, v.codes[position])
+	}
+	return v.codes[position]
+}
+
+// GetNumbers returns the number of each row in the column at position, as Column.DecodeNumbers does.
+func (v *Vectors) GetNumbers(position int) []int64 {
+	if len(v.numbers[position]) == 0 {
+		v.numbers[position] = resizeSlice(v.numbers[position], v.Block.count)
+		v.Block.Columns[position].DecodeNumbers(0, v.numbers[position])
+	}
+	return v.numbers[position]
+}
+
+// AppendFirstValue appends the value of the first selected cell of the plain row at index.
+func (v *Vectors) AppendFirstValue(buffer []byte, index int) []byte {
+	for position, column := range v.IterateColumns() {
+		switch code := v.GetCodes(position)[index]; code {
+		case CodeAbsent:
+		case CodeNumber:
+			return column.AppendValue(buffer, v.GetNumbers(position)[index])
+		default:
+			return append(buffer, column.GetString(code)...)
+		}
+	}
+	return buffer
+}
+
+// DecodeDelta is Block.DecodeDelta, but may omit the cells that are not selected.
+func (v *Vectors) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
+	b := v.Block
+	state := b.GetState(index)
+	// The MinTimestamp of a row with several timestamps may be that of an omitted cell.
+	if v.HasAllColumns() || !IsPlainState(state) || row.Flags(state)&row.MultiTimestamp != 0 {
+		return b.DecodeDelta(buffer, index, delta)
+	}
+	keyStart := len(buffer)
+	buffer = b.AppendKey(buffer, index)
+	dataStart, tick := len(buffer), b.getTick(index)
+	var columnSet uint64
+	for position, column := range v.IterateColumns() {
+		if code := int64(column.codes.get(b.data, index)); code != CodeAbsent {
+			buffer = column.appendCell(buffer, code, column.numbers.getElement(b.data, index, tick), 0)
+			columnSet |= 1 << position
+		}
+	}
+	dataEnd := len(buffer)
+	buffer = b.AppendLayout(buffer, columnSet)
+	delta.Key, delta.Data, delta.Layout = buffer[keyStart:dataStart], buffer[dataStart:dataEnd], buffer[dataEnd:]
+	delta.MinTimestamp, delta.Flags, delta.Tombstones, delta.Fragments = b.timestamps.getElement(b.data, index, tick), row.Flags(state)&storedFlags, nil, nil
+	return buffer
+}
+
+// GetRunAt returns the run that has the key at index. It is valid until the next use of k.
+func (k *Keys) GetRunAt(index int) *Run {
+	k.enterRun(index)
+	return &k.run
+}

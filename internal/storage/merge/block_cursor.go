@@ -1,0 +1,218 @@
+package merge
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// blockCursor is the position of a cursor in a columnar block, of which it decodes only the
+// current key. That suits long runs. Short ones are cheaper from batches, so a cursor enters
+// this state when a run passes the end of a batch, and leaves it when its runs have become short.
+type blockCursor struct {
+	block *columnar.Block
+	// endIndex follows the index of the last row that the cursor may read of block.
+	index, endIndex int
+	// keys holds the current key and the previous one, which may be that of the merger's row.
+	keys [2][]byte
+	// credit is the number of rows by which the recent moves have exceeded the break-even length.
+	credit int
+
+	// The other fields describe the plannedGeneration of block, under the rules of the scan.
+	plannedGeneration uint64
+	vectors           columnar.Vectors
+	// verdicts is empty if every row has verdictSelected.
+	verdicts []verdict
+	scratch  []int64
+	// records has the rows [recordStart, recordEnd).
+	records                columnar.RowDecoder
+	recordStart, recordEnd int
+	delta                  row.Delta
+	deltaBytes             []byte
+}
+
+var blockCursorPool = sync.Pool{New: func() any { return new(blockCursor) }}
+
+const (
+	// A move in a block costs as much as this many rows of a batch cost more than those of a block.
+	pageBreakEvenRowCount, reducerBreakEvenRowCount = 8, 3
+	initialCredit, maxCredit                        = 32, 256
+	// A cursor that has left a block reads retryBatchCount batches before it enters one again.
+	retryBatchCount = 4
+)
+
+// A verdict is what a scan does with a row that only one source has. It is the union of
+// the verdicts of the row's selected cells, and zero for a row without any.
+type verdict uint8
+
+const (
+	verdictSelected verdict = 1 << iota
+	verdictOutsideTimeRange
+	// verdictUndecided leaves the row to the Combiner, as the other two do together.
+	verdictUndecided
+)
+
+func (b *blockCursor) setIndex(index int) []byte {
+	b.index, b.keys[0], b.keys[1] = index, b.block.AppendKey(b.keys[1][:0], index), b.keys[0]
+	return b.keys[0]
+}
+
+// planBlock applies the rules of combiner to the block, unless it has done so.
+func (b *blockCursor) planBlock(combiner *Combiner) {
+	block := b.block
+	if b.vectors.Block == block && b.plannedGeneration == block.Generation {
+		return
+	}
+	b.plannedGeneration, b.recordEnd, b.verdicts = block.Generation, 0, b.verdicts[:0]
+	var columnSet uint64
+	var minTimestamps [columnar.MaxColumnCount]int64
+	var rule familyRule
+	selected, hasDenseColumn := combiner.selection.TimeRange, false
+	isRetained := selected.Contains(block.MinTimestamp) && selected.Contains(block.MaxTimestamp)
+	for position := range block.Columns {
+		column := &block.Columns[position]
+		if !combiner.hasAllColumns && !combiner.selection.HasColumn(column.Column) {
+			continue
+		}
+		if rule = combiner.retention.getRule(column.Family); rule.maxVersions > 0 {
+			columnSet |= 1 << position
+			minTimestamps[position] = combiner.getExpiryTime() - rule.ttl
+			isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]
+			hasDenseColumn = hasDenseColumn || column.HasOnlyNumbers()
+		}
+	}
+	b.vectors.Reset(block, columnSet)
+	if !isRetained || !hasDenseColumn || !block.HasUniformState() || b.judgeState(block.GetState(0), combiner) != 0 {
+		b.judgeRows(combiner, &minTimestamps, isRetained)
+	}
+}
+
+// judgeState returns verdictUndecided for a row that is not its selected columns as they are stored.
+func (b *blockCursor) judgeState(state int64, combiner *Combiner) verdict {
+	// The record of such a row has the lowest timestamp of all its cells, selected or not.
+	hasForeignTimestamp := row.Flags(state)&row.MultiTimestamp != 0 && !b.vectors.HasAllColumns() && !combiner.selection.KeysOnly
+	if !columnar.IsPlainState(state) || hasForeignTimestamp {
+		return verdictUndecided
+	}
+	return 0
+}
+
+// judgeRows fills verdicts. A cell of a column has expired if it is below that column's element of minTimestamps.
+func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps *[columnar.MaxColumnCount]int64, isRetained bool) {
+	block, count, selected := b.block, b.block.GetCount(), combiner.selection.TimeRange
+	b.verdicts, b.scratch = slices.Grow(b.verdicts, count)[:count], slices.Grow(b.scratch[:0], count)[:count]
+	verdicts, scratch := b.verdicts, b.scratch
+	clear(verdicts)
+	if !block.HasUniformState() || b.judgeState(block.GetState(0), combiner) != 0 {
+		block.DecodeStates(0, scratch)
+		for index, state := range scratch {
+			verdicts[index] = b.judgeState(state, combiner)
+		}
+	}
+	var previous *columnar.Column
+	for position, column := range b.vectors.IterateColumns() {
+		isAlike := previous != nil && previous.HasOnlyNumbers() && previous.HasRowTimestamps() && column.HasRowTimestamps() &&
+			minTimestamps[position] == minTimestamps[bits.TrailingZeros64(b.vectors.ColumnSet)]
+		if isAlike {
+			continue
+		}
+		if previous == nil {
+			previous = column
+		}
+		codes := b.vectors.GetCodes(position)[:count]
+		if isRetained {
+			for index, code := range codes {
+				if code != columnar.CodeAbsent {
+					verdicts[index] |= verdictSelected
+				}
+			}
+			continue
+		}
+		column.DecodeTimestamps(0, scratch)
+		for index, timestamp := range scratch {
+			switch {
+			case codes[index] == columnar.CodeAbsent:
+			case !selected.Contains(timestamp):
+				verdicts[index] |= verdictOutsideTimeRange
+			case timestamp < minTimestamps[position]:
+				verdicts[index] |= verdictUndecided
+			default:
+				verdicts[index] |= verdictSelected
+			}
+		}
+	}
+}
+
+// measureVerdict returns the verdict of the row at index, and how many rows from it on have that, up to maxRowCount.
+func (b *blockCursor) measureVerdict(index, step, maxRowCount int) (_ verdict, rowCount int) {
+	if len(b.verdicts) == 0 {
+		return verdictSelected, maxRowCount
+	}
+	first := b.verdicts[index]
+	for rowCount < maxRowCount && b.verdicts[index+rowCount*step] == first {
+		rowCount++
+	}
+	return first, rowCount
+}
+
+// enterBlock makes the winner a blockCursor if the current entry of its iterator is in a columnar block.
+func (m *merger) enterBlock() bool {
+	winner := m.winner
+	block, index, entryCount := winner.blockIterator.GetBlock()
+	if block == nil {
+		return false
+	}
+	if winner.inBlock == nil {
+		winner.inBlock = blockCursorPool.Get().(*blockCursor)
+	}
+	current := winner.inBlock
+	current.block, current.endIndex = block, index+entryCount*m.step
+	winner.isInBlock, winner.isAtBound, winner.entries, winner.key = true, false, winner.entries[:0], current.setIndex(index)
+	return true
+}
+
+// tryBlock is called before a run of the winner passes the end of its batch. It reports whether the winner is now in a block.
+func (m *merger) tryBlock() (bool, error) {
+	winner := m.winner
+	if winner.pendingBatchCount > 0 {
+		winner.pendingBatchCount--
+		return false, nil
+	}
+	if _, err := winner.decodeDelta(nil); err != nil || !m.enterBlock() {
+		return false, err
+	}
+	winner.inBlock.credit = initialCredit
+	return true, nil
+}
+
+// advanceInBlock is advanceWinner for a winner that is in a block.
+func (m *merger) advanceInBlock(rowCount int) error {
+	winner, current := m.winner, m.winner.inBlock
+	index := current.index + rowCount*m.step
+	current.credit = min(current.credit+rowCount-m.breakEvenRowCount, maxCredit)
+	if current.credit < 0 {
+		winner.isInBlock, winner.pendingBatchCount = false, retryBatchCount
+	}
+	if index == current.endIndex || !winner.isInBlock {
+		return m.moveWinner(winner.blockIterator.SeekRow(index))
+	}
+	winner.key = current.setIndex(index)
+	m.restoreOrder()
+	return nil
+}
+
+// decodeDelta returns the current row, which is valid until the next call.
+func (b *blockCursor) decodeDelta(combiner *Combiner) *row.Delta {
+	b.planBlock(combiner)
+	b.deltaBytes = b.vectors.DecodeDelta(b.deltaBytes[:0], b.index, &b.delta)
+	return &b.delta
+}
+
+// releaseCursor returns b to the pool.
+func (b *blockCursor) releaseCursor() {
+	b.block, b.vectors.Block = nil, nil
+	blockCursorPool.Put(b)
+}

@@ -1,0 +1,108 @@
+package merge
+
+import (
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// RunReducer is a row.Reducer that also takes rows as vectors.
+type RunReducer interface {
+	// ReduceRun is ReduceRow for the rows [start, end) of a block. They are plain, and each has a selected cell.
+	ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end int) []byte
+}
+
+const (
+	// recordWindowRowCount keeps the vectors of a RowDecoder in the processor's cache.
+	recordWindowRowCount = 128
+	// maxRunBytes bounds what a run adds to a page before its memory is charged.
+	maxRunBytes = 32 << 10
+	// reducedRowBytes is the size that a row of a run counts for in a reduced page. Such a page
+	// then takes about as long as one of other rows.
+	reducedRowBytes = 4
+)
+
+// passRun takes the rows from the winner's on that are in its block and in no other source, up to
+// a range tombstone or a limit of the page. A row that another source has too is a patch: it
+// divides two runs, and goes to the Combiner, as any row does that the block's vectors do not decide.
+func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
+	m, current := &r.merger, r.merger.winner.inBlock
+	current.planBlock(&r.combiner)
+	index, previousSize := current.index, page.GetSize()
+	endRowCount, endSize := page.GetRowCount()+limits.RowCount, previousSize+min(limits.Bytes, maxRunBytes)
+	for restCount := m.measureBlockRun(); restCount > 0 && page.GetRowCount() < endRowCount && page.GetSize() < endSize && limits.DeltaCount > 0; {
+		verdict, rowCount := current.measureVerdict(index, m.step, restCount)
+		switch verdict {
+		case verdictSelected:
+			rowCount = r.appendRun(index, min(rowCount, endRowCount-page.GetRowCount()), endSize, page)
+		case verdictOutsideTimeRange, 0:
+			rowCount = min(rowCount, limits.DeltaCount)
+			r.unselectedCount, limits.DeltaCount = r.unselectedCount+rowCount, limits.DeltaCount-rowCount
+		default:
+			rowCount, restCount = 0, 0
+		}
+		index, restCount = index+rowCount*m.step, restCount-rowCount
+	}
+	if index == current.index {
+		return r.combineRow(page)
+	}
+	if err := r.request.Memory.Charge(pageCopyCount * (page.GetSize() - previousSize)); err != nil {
+		return err
+	}
+	r.lastKey = current.block.AppendKey(r.lastKey[:0], index-m.step)
+	m.key = r.lastKey
+	return m.advanceInBlock((index - current.index) * m.step)
+}
+
+// measureBlockRun returns the number of rows of the winner's block that precede every other cursor and nextBoundary.
+func (m *merger) measureBlockRun() int {
+	current := m.winner.inBlock
+	rowCount := (current.endIndex - current.index) * m.step
+	boundary := m.nextBoundary
+	if key := m.getRunnerUpKey(); key != nil && !m.hasReached(key, boundary) {
+		boundary = key
+		if m.isReverse() {
+			boundary = m.getBoundaryBefore(key)
+		}
+	}
+	if len(boundary) == 0 {
+		return rowCount
+	}
+	index, _ := current.block.Search(boundary)
+	if m.isReverse() {
+		index--
+	}
+	return min(rowCount, (index-current.index)*m.step)
+}
+
+// appendRun appends up to maxRowCount rows of the winner's block from index on, and returns their number.
+// It stops when the page has reached endSize.
+func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilder) (rowCount int) {
+	current, step := r.merger.winner.inBlock, r.merger.step
+	if r.runReducer != nil {
+		page.ExtendPage(r.runReducer.ReduceRun(page.GetBuffer(), &current.vectors, index, index+maxRowCount), maxRowCount, reducedRowBytes*maxRowCount)
+		return maxRowCount
+	}
+	r.copier.hasPageLayout = false
+	if r.combiner.selection.KeysOnly {
+		page.SetLayout(nil)
+		for ; rowCount < maxRowCount && page.GetSize() < endSize; index, rowCount = index+step, rowCount+1 {
+			r.lastKey = current.block.AppendKey(r.lastKey[:0], index)
+			page.AppendRecord(&row.Row{Key: r.lastKey})
+		}
+		return rowCount
+	}
+	records := &current.records
+	for pageColumnSet := uint64(0); rowCount < maxRowCount && page.GetSize() < endSize; index, rowCount = index+step, rowCount+1 {
+		if index < current.recordStart || index >= current.recordEnd {
+			last := min(max(index+(recordWindowRowCount-1)*step, 0), current.block.GetCount()-1)
+			current.recordStart, current.recordEnd = min(index, last), max(index, last)+1
+			records.Reset(current.block, current.vectors.ColumnSet, current.recordStart, current.recordEnd)
+		}
+		if columnSet := records.GetColumnSet(index); columnSet != pageColumnSet {
+			r.layout, pageColumnSet = current.block.AppendLayout(r.layout[:0], columnSet), columnSet
+			page.SetLayout(r.layout)
+		}
+		page.ExtendPage(records.AppendRecord(page.GetBuffer(), index), 1, 0)
+	}
+	return rowCount
+}
