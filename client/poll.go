@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -111,11 +112,13 @@ func (p *poller) endPoll() {
 }
 
 func (p *poller) runPoll(ctx context.Context, request *pb.PollRoutesRequest) {
-	renewalDelay := rand.N(maxRenewalDelay)
+	renewalDelay, startTime := rand.N(maxRenewalDelay), time.Now()
 	if err := p.pollUntilAnswered(ctx, request); errors.Is(err, errNoPollServer) {
 		renewalDelay = drawFirstPollDelay()
 	} else if err != nil {
 		clock.Sleep(ctx, 2*catalog.PollDuration) // A permanent refusal must not make the waiters poll in a loop.
+	} else if time.Since(startTime) >= catalog.StandingPollDuration {
+		renewalDelay = 0 // Unlike a failover, a timeout does not end the polls of all clients at once.
 	}
 	p.mutex.Lock()
 	p.cancelPoll = nil
@@ -150,7 +153,7 @@ func (p *poller) pollUntilAnswered(ctx context.Context, request *pb.PollRoutesRe
 	}
 }
 
-// pollServer sends one poll. If monitorServer cancels it, next is the server of the following one.
+// pollServer sends one poll. If monitorServer or watchServer cancels it, next is the server of the following one.
 func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCount int, request *pb.PollRoutesRequest) (next *rpc.Client, err error) {
 	timeout := 2 * catalog.PollDuration
 	if request.IsStanding {
@@ -162,6 +165,12 @@ func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCou
 		defer cancel()
 		next = p.monitorServer(ctx, connection, moveCount, request.IsStanding)
 	})
+	var watcher *rpc.Client
+	monitor.Go(func() {
+		if watcher = p.watchServer(ctx, connection); watcher != nil {
+			cancel()
+		}
+	})
 	p.router.requestCount.Add(1)
 	update, err := clientrpc.PollRoutes.Call(ctx, connection, request)
 	if err == nil {
@@ -169,6 +178,7 @@ func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCou
 	}
 	cancel()
 	monitor.Wait()
+	next = cmp.Or(watcher, next)
 	request.IsStanding = request.IsStanding && next != connection
 	return next, err
 }

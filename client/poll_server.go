@@ -9,6 +9,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // This file keeps the poll on a server that answers. The fault that stalls a request may have
@@ -70,6 +72,24 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, move
 		}
 		probeTime = time.Now()
 		clock.Sleep(ctx, min(probePauseFactor*p.getStallTimeout(), probeInterval))
+	}
+	return nil
+}
+
+// watchServer asks a second server to report the departure of the poll's, which cannot report its
+// own. It then returns that second server. It returns nil after any failure, and when ctx ends.
+func (p *poller) watchServer(ctx context.Context, polled *rpc.Client) (watcher *rpc.Client) {
+	cache := p.router.cache.Load()
+	candidates := slices.DeleteFunc(p.router.listCandidates(), func(connection *rpc.Client) bool { return connection == polled })
+	for serverID, server := range cache.servers {
+		if server.connection != polled || !server.isLive || len(candidates) == 0 {
+			continue
+		}
+		request := &pb.WatchServerRequest{ServerId: serverID, LiveVersion: server.version, ClusterId: cache.clusterID}
+		if _, err := clientrpc.WatchServer.Call(ctx, candidates[0], request); err != nil {
+			break
+		}
+		return candidates[0]
 	}
 	return nil
 }
@@ -141,10 +161,7 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 			if latestReadCount := preferred.GetReadCount(); latestReadCount != readCount {
 				readCount, silenceStart = latestReadCount, time.Now() // It is busy, not silent.
 			}
-			// In a fast cluster, a server that has stalled a request needs no second stall timeout.
-			silence := time.Since(silenceStart)
-			hasStalled := headStart == minStallTimeout && silence >= headStart/stallRoundTripCount && p.router.failedServers.IsSuspected(preferred)
-			if roundCount == 0 && silence < headStart && !hasStalled {
+			if roundCount == 0 && time.Since(silenceStart) < headStart {
 				roundEnd = time.After(headStart / stallRoundTripCount)
 				continue
 			}

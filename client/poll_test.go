@@ -30,13 +30,6 @@ func openPollingTables(t *testing.T, cluster *fakeCluster, clientCount int) []*T
 	return tables
 }
 
-func isPolling(table *Table) bool {
-	poller := &table.client.router.poller
-	poller.mutex.Lock()
-	defer poller.mutex.Unlock()
-	return poller.cancelPoll != nil
-}
-
 func countCatalogRequests(tables []*Table) (requestCount int) {
 	for _, table := range tables {
 		requestCount += int(table.client.GetCounters().CatalogRequestCount)
@@ -47,18 +40,18 @@ func countCatalogRequests(tables []*Table) (requestCount int) {
 func TestRequestAfterTheFailoverOfASilentServerDoesNotWait(t *testing.T) {
 	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
 		tables := openPollingTables(t, cluster, 40)
+		initialPollCount := int(cluster.services[2].GetCounters().PollCount)
+		require.NotZero(t, initialPollCount)
 		cluster.fabric.Isolate("server-2")
 		cluster.recoverServer(2)
 		for _, table := range tables {
-			expectedLatency, expectedPollCount := 5*time.Millisecond, 1
-			if isPolling(table) { // The silent server holds its poll.
-				expectedLatency, expectedPollCount = 3*minStallTimeout, 2
-			}
 			start := time.Now()
 			requireValue(t, table, "b", "b")
-			require.Less(t, time.Since(start), expectedLatency)
-			require.LessOrEqual(t, int(table.client.GetCounters().CatalogRequestCount), 2+expectedPollCount, "the load and the first poll precede the fault")
+			require.Less(t, time.Since(start), 5*time.Millisecond)
 		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, countCatalogRequests(tables), 3*len(tables)+initialPollCount,
+			"each client has a load, a poll and its renewal, and the polls of the silent server move once")
 	})
 }
 
@@ -72,7 +65,7 @@ func TestFailoverReroutesARequestBeforeItsSilenceTimeout(t *testing.T) {
 				time.Sleep(1490 * time.Millisecond) // The route is published at 1500 ms.
 				start := time.Now()
 				getConcurrently(t, table, []string{"b"})
-				assert.Less(t, time.Since(start), 3*minStallTimeout)
+				assert.Less(t, time.Since(start), 12*time.Millisecond)
 			})
 		}
 		cluster.recoverServer(2)
@@ -221,7 +214,7 @@ func TestNewClientWorksWhileNoServerFollowsTheCoordinators(t *testing.T) {
 
 // A killed process keeps its sockets open while the kernel frees its memory. A slow request
 // to another server may have begun a selection by then.
-func TestPollLeavesTheServerOfAStalledRequestWithoutASecondTimeout(t *testing.T) {
+func TestPollLeavesAFailedServerDuringTheStallOfAnotherRequest(t *testing.T) {
 	for _, hasEarlierStall := range []bool{false, true} {
 		runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
 			tables := openPollingTables(t, cluster, 40)
@@ -240,9 +233,31 @@ func TestPollLeavesTheServerOfAStalledRequestWithoutASecondTimeout(t *testing.T)
 				}
 				start := time.Now()
 				requireValue(t, table, "b", "b")
-				require.Less(t, time.Since(start), minStallTimeout*7/4)
+				require.Less(t, time.Since(start), 5*time.Millisecond)
 			}
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+func TestWatchOfAStaleServerMovesNoPoll(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		cluster.publishServer(2, false)
+		cluster.cutOffServers = map[uint64]bool{3: true}
+		cluster.restartServer(3)
+		cluster.publishServer(2, true)
+		// This client loads its routes while server 3 cannot answer, and suspects nobody afterwards.
+		cluster.fabric.Isolate("server-3")
+		table := cluster.openTable("client", Config{})
+		cluster.putRows("b")
+		requireValue(t, table, "b", "b")
+		cluster.fabric.Heal()
+		time.Sleep(2 * suspicionDuration)
+		router := &table.client.router
+		for range 20 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			require.Nil(t, router.poller.watchServer(ctx, router.cache.Load().servers[2].connection))
+			cancel()
+		}
+	})
 }

@@ -82,6 +82,7 @@ func NewService(config ServiceConfig) *Service {
 func (s *Service) Register(server *rpc.Server) {
 	clientrpc.LoadRoutes.Handle(server, s.loadRoutes)
 	clientrpc.PollRoutes.Handle(server, s.pollRoutes)
+	clientrpc.WatchServer.Handle(server, s.watchServer)
 	clientrpc.ListTables.Handle(server, s.listTables)
 	server.Handle(rpc.MethodProbe, s.handleProbe)
 }
@@ -192,6 +193,25 @@ func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeo
 		case <-ctx.Done():
 			return snapshot
 		}
+	}
+}
+
+// watchServer tells a client that the server of its poll has departed. It reads no route.
+func (s *Service) watchServer(ctx context.Context, request *pb.WatchServerRequest) (*pb.Empty, error) {
+	if err := cmp.Or(s.checkCertificate(ctx), clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*StandingPollDuration)
+	defer cancel()
+	for version := request.LiveVersion; ; {
+		snapshot, err := s.config.Replica.WaitForVersion(ctx, version+1)
+		if err != nil {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "watch server %d: %w", request.ServerId, err)
+		}
+		if !snapshot.GetServer(request.ServerId).GetLive() {
+			return &pb.Empty{}, nil
+		}
+		version = snapshot.GetVersion()
 	}
 }
 
