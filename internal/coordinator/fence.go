@@ -26,24 +26,33 @@ func (r *recovery) fenceIncarnation(ctx context.Context, incarnation uint64, rea
 	return r.tracker.waitUntil(ctx, func(c clusterView) bool { return c.liveIncarnations[incarnation] == nil })
 }
 
-// confirmExpiry returns when a fenced incarnation can no longer serve. The coordinators
-// confirm that their grants have ended, and the recovery of its log, which closes logRecovered,
-// proves the same of its replicas.
-func (r *recovery) confirmExpiry(ctx context.Context, incarnation uint64, logRecovered <-chan struct{}) error {
+// confirmExpiry returns when a fenced incarnation can no longer serve. It closes confirmed once the
+// coordinators' grants have ended. The recovery of its log, which closes logRecovered, proves the
+// same of its replicas.
+func (r *recovery) confirmExpiry(ctx context.Context, incarnation uint64, confirmed chan<- struct{}, logRecovered <-chan struct{}) error {
 	record := queryCluster(r.tracker, func(c clusterView) *pb.Incarnation { return c.Incarnations[incarnation] })
 	if record == nil || record.State == pb.Incarnation_STATE_EXPIRED || r.monitor.HasSurrendered(incarnation) {
+		close(confirmed)
 		return nil
 	}
 	if err := r.monitor.ConfirmExpiry(ctx, incarnation); err != nil {
 		return err
 	}
+	close(confirmed)
 	if record.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS {
-		select {
-		case <-logRecovered:
-		case <-ctx.Done():
-		}
+		waitForClose(ctx, logRecovered)
 	}
 	return ctx.Err()
+}
+
+// waitForClose reports whether signal is closed before ctx ends.
+func waitForClose(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // isExpired reports whether incarnation can no longer serve any region.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
@@ -30,41 +30,45 @@ const (
 	recoveryRetryInterval = 200 * time.Millisecond
 )
 
-// reassignment gives the regions of one fenced incarnation to live servers. One goroutine uses it.
+// reassignment gives the regions of one fenced incarnation to live servers. One goroutine at a time uses it.
 type reassignment struct {
 	recovery    *recovery
 	incarnation uint64
 	serverName  string
 	progress    recoveryProgress
-	// isLogFinal is set if the log was recovered during the fence.
-	isLogFinal bool
-	plan       planning.RecoveryPlan
-	probes     *ownerProbes
+	plan        planning.RecoveryPlan
+	probes      *ownerProbes
 }
 
 // reassignRegions closes logRecovered when the log is final, and commits no route before expired is closed.
 func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- struct{}, expired <-chan struct{}) error {
-	r.publishProgress()
 	if err := r.repeatUntilDone(ctx, r.finalizeLog); err != nil {
 		return err
 	}
 	close(logRecovered)
 	r.progress.isLogRecovered = true
 	return r.repeatUntilDone(ctx, func(ctx context.Context) bool {
-		r.updatePlan()
-		unconfirmed := r.findUnconfirmedRegions(ctx)
-		isUnconfirmed := func(region metastore.Region) bool { return unconfirmed[region.Route.RegionId] }
-		r.plan.OldRegions, r.plan.NewRegions = slices.DeleteFunc(r.plan.OldRegions, isUnconfirmed), slices.DeleteFunc(r.plan.NewRegions, isUnconfirmed)
+		r.planRegions(ctx)
 		r.prepareOwners()
-		r.probes.startProbes(r.plan.NewRegions)
-		select {
-		case <-expired:
-			r.probes.waitForReplies(ctx, r.plan.NewRegions)
-			return r.assignRegions(ctx)
-		case <-ctx.Done():
+		if !waitForClose(ctx, expired) {
 			return false
 		}
+		r.probes.waitForReplies(ctx, r.plan.NewRegions)
+		return r.assignRegions(ctx)
 	})
+}
+
+// planRegions updates the plan, and probes its owners.
+func (r *reassignment) planRegions(ctx context.Context) {
+	r.updatePlan()
+	unconfirmed := r.findUnconfirmedRegions(ctx)
+	isUnconfirmed := func(region metastore.Region) bool { return unconfirmed[region.Route.RegionId] }
+	r.plan.OldRegions, r.plan.NewRegions = slices.DeleteFunc(r.plan.OldRegions, isUnconfirmed), slices.DeleteFunc(r.plan.NewRegions, isUnconfirmed)
+	r.probes.startProbes(r.plan.NewRegions)
+}
+
+func (r *reassignment) hasRegions() bool {
+	return queryCluster(r.recovery.tracker, func(c clusterView) bool { return len(c.regionsByOwner[r.incarnation]) > 0 })
 }
 
 func (r *reassignment) publishProgress() { r.recovery.loads.recoveries.Set(r.incarnation, r.progress) }
@@ -83,7 +87,7 @@ func (r *reassignment) setBlocker(current blocker) {
 func (r *reassignment) repeatUntilDone(ctx context.Context, attempt func(context.Context) bool) error {
 	for {
 		changed, replied := r.recovery.tracker.membershipChanged.WatchNext(), r.probes.replied.WatchNext()
-		if queryCluster(r.recovery.tracker, func(c clusterView) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
+		if !r.hasRegions() || attempt(ctx) {
 			return nil
 		}
 		select {
@@ -97,14 +101,18 @@ func (r *reassignment) repeatUntilDone(ctx context.Context, attempt func(context
 }
 
 func (r *reassignment) finalizeLog(ctx context.Context) bool {
-	if r.isLogFinal {
+	if r.progress.isLogRecovered {
 		return true
 	}
 	err := wal.Recover(ctx, r.recovery.logs, r.incarnation)
-	if current := r.recovery.tracker.convertLogError(ctx, r.incarnation, err, "the log of %s awaits", r.serverName); current.description != "" {
+	if current := r.convertLogError(ctx, err); current.description != "" {
 		r.setBlocker(current)
 	}
 	return err == nil
+}
+
+func (r *reassignment) convertLogError(ctx context.Context, err error) blocker {
+	return r.recovery.tracker.convertLogError(ctx, r.incarnation, err, "the log of %s awaits", r.serverName)
 }
 
 // updatePlan plans for the current servers, keeping earlier choices.
@@ -159,6 +167,11 @@ func (r *reassignment) prepareOwners() {
 		}
 		requests[owner].Routes = append(requests[owner].Routes, r.plan.OldRegions[index].Route)
 	}
+	r.sendPrepareRequests(requests)
+}
+
+// sendPrepareRequests does not wait. requests is keyed by incarnation.
+func (r *reassignment) sendPrepareRequests(requests map[uint64]*pb.PrepareRegionsRequest) {
 	for owner, request := range requests {
 		r.recovery.tasks.goroutines.Go(func() {
 			ctx, cancel := context.WithTimeout(r.recovery.tasks.ctx, prepareTimeout)
@@ -226,33 +239,41 @@ func (c clusterView) listFilesOfUnownedRegions() (files []*pb.StoredFile) {
 	return files
 }
 
-// assignRegions commits the plan for the owners that have replied, unless one of them has been
-// fenced since, and reports whether no region remains.
-func (r *reassignment) assignRegions(ctx context.Context) bool {
+// listReplacements divides the plan for the owners that have replied into transactions.
+func (r *reassignment) listReplacements() (replacements []metastore.Replacement) {
 	var oldRegions, newRegions []metastore.Region
 	for index, region := range r.plan.NewRegions {
 		if r.probes.hasReplied(region.Route.Incarnation) {
 			oldRegions, newRegions = append(oldRegions, r.plan.OldRegions[index]), append(newRegions, region)
 		}
 	}
-	if len(oldRegions) == 0 {
-		return false
-	}
-	var group errgroup.Group
 	for _, batch := range divideIntoBatches(oldRegions) {
-		replacement := metastore.Replacement{Old: oldRegions[batch.start:batch.end], New: newRegions[batch.start:batch.end], ConfirmedExpiry: r.incarnation}
-		group.Go(func() error {
-			if _, err := r.recovery.store.ReplaceRegions(ctx, replacement); err != nil {
-				return err
-			}
-			r.recovery.counters.RecoveredRegionCount.Add(uint64(len(replacement.New)))
-			r.recovery.events.recordEvent("assign", r.serverName, "reassigned %s %d ms after the start of recovery",
-				english.Plural(len(replacement.New), "region", ""), time.Since(r.progress.startTime).Milliseconds())
-			return nil
-		})
+		replacements = append(replacements,
+			metastore.Replacement{Old: oldRegions[batch.start:batch.end], New: newRegions[batch.start:batch.end], ConfirmedExpiry: r.incarnation})
 	}
-	if err := group.Wait(); err != nil && ctx.Err() == nil {
+	return replacements
+}
+
+// commitReplacement fails if one of the new owners has been fenced.
+func (r *reassignment) commitReplacement(ctx context.Context, replacement metastore.Replacement) error {
+	_, err := r.recovery.store.ReplaceRegions(ctx, replacement)
+	if err == nil {
+		r.recovery.counters.RecoveredRegionCount.Add(uint64(len(replacement.New)))
+		r.recovery.events.recordEvent("assign", r.serverName, "reassigned %s %d ms after the start of recovery",
+			english.Plural(len(replacement.New), "region", ""), time.Since(r.progress.startTime).Milliseconds())
+	} else if ctx.Err() == nil {
 		r.recovery.logger.Info("assignment will be planned again", "server", r.serverName, "error", err)
 	}
-	return r.recovery.tracker.mirror.Sync(ctx) == nil && len(r.recovery.tracker.listOwnedRegions(r.incarnation)) == 0
+	return err
+}
+
+// assignRegions commits the plan, and reports whether no region remains.
+func (r *reassignment) assignRegions(ctx context.Context) bool {
+	replacements := r.listReplacements()
+	var commits sync.WaitGroup
+	for _, replacement := range replacements {
+		commits.Go(func() { _ = r.commitReplacement(ctx, replacement) }) // The next attempt plans what remains.
+	}
+	commits.Wait()
+	return len(replacements) > 0 && r.recovery.tracker.mirror.Sync(ctx) == nil && !r.hasRegions()
 }

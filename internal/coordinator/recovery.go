@@ -80,45 +80,38 @@ func (t *tracker) convertLogError(ctx context.Context, incarnation uint64, err e
 // recoverIncarnation fences incarnation for cause if it is live, and gives its regions to
 // live servers:
 //
-//	fence ─┬─ wait for the coordinators' grants ────────────────────────────────────┬─ assign
-//	       └─ seal, which ends the replicas' grants ─ recover log ─ plan ─ replay ──┘
+//	fence ─┬─ wait for the coordinators' grants ─────────────────┬─ final log and routes ─ catalog ─┬─ open
+//	       ├─ plan ─ probe the successors ───────────────────────┤                                  │
+//	       └─ seal, which ends the replicas' grants ─ copy tail ─┴─ announce ─ promote standbys ────┘
 //
-// A seal is irreversible, so it precedes the fence only after a surrender.
+// A seal is irreversible, so it precedes the fence only after a surrender. Whatever that one
+// transaction leaves, reassignRegions completes in separate steps.
 func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64, cause string) error {
-	progress := recoveryProgress{startTime: time.Now()}
 	defer r.loads.recoveries.Delete(incarnation)
 	liveServer, _ := r.tracker.getLiveServer(incarnation)
 	maySealDuringFence := liveServer != nil && r.monitor.HasSurrendered(incarnation)
+	serverID := queryCluster(r.tracker, func(c clusterView) uint64 { return c.Incarnations[incarnation].GetServerId() })
+	reassignment := &reassignment{
+		recovery: r, incarnation: incarnation, serverName: r.tracker.getServerName(serverID),
+		progress: recoveryProgress{startTime: time.Now()}, probes: newOwnerProbes(r.tasks, r.caller),
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	// The first goroutine is the upper branch. It closes fenced and expired, and the lower
-	// branch closes logRecovered.
-	fenced, logRecovered, expired := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	// This goroutine is the upper branch. It closes all of these but logRecovered.
+	fenced, confirmed, logRecovered, expired := make(chan struct{}), make(chan struct{}), make(chan struct{}), make(chan struct{})
 	group.Go(func() error {
 		if err := r.fenceIncarnation(ctx, incarnation, cause); err != nil {
 			return err
 		}
 		close(fenced)
-		if err := r.confirmExpiry(ctx, incarnation, logRecovered); err != nil {
+		if err := r.confirmExpiry(ctx, incarnation, confirmed, logRecovered); err != nil {
 			return err
 		}
 		close(expired)
 		return r.store.MarkExpired(ctx, incarnation)
 	})
-	isLogFinal := maySealDuringFence && wal.RecoverDuringFence(ctx, r.logs, incarnation, fenced)
-	select {
-	case <-fenced:
-	case <-ctx.Done():
-		return group.Wait()
-	}
-	// The mirror includes the fence, so these regions and manifests are final.
-	if regions := r.tracker.listOwnedRegions(incarnation); len(regions) > 0 {
-		reassignment := &reassignment{
-			recovery: r, incarnation: incarnation, serverName: r.tracker.getServerName(regions[0].Route.ServerId),
-			progress: progress, isLogFinal: isLogFinal, probes: newOwnerProbes(r.tasks, r.caller),
-		}
+	reassignment.attemptTakeover(ctx, maySealDuringFence, fenced, confirmed)
+	if waitForClose(ctx, fenced) {
 		group.Go(func() error { return reassignment.reassignRegions(ctx, logRecovered, expired) })
-	} else {
-		close(logRecovered) // It has nothing to serve, so no absent replica is awaited.
 	}
 	return group.Wait()
 }

@@ -46,22 +46,22 @@ func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot, sinceVersi
 			n.openAssignedRegions(n.server.catalog.GetSnapshot(), snapshot.GetVersion())
 		})
 	}
-	var regionIDs, movedIDs []uint64
-	var movedRegions []metastore.Region
+	var regionIDs, announcedIDs []uint64
+	var announcedRegions []metastore.Region
 	for _, route := range routes {
 		owned := n.index.Load().byID[route.RegionId]
 		if _, isOpening := n.opening[route.RegionId]; isOpening || owned != nil && owned.route.Epoch >= route.Epoch {
 			continue
 		}
 		n.opening[route.RegionId] = nil
-		if moved, isFound := n.findMovedRegion(route); isFound {
-			movedIDs, movedRegions = append(movedIDs, route.RegionId), append(movedRegions, moved)
+		if announced, isFound := n.findAnnouncedRegion(route); isFound {
+			announcedIDs, announcedRegions = append(announcedIDs, route.RegionId), append(announcedRegions, announced)
 		} else {
 			regionIDs = append(regionIDs, route.RegionId)
 		}
 	}
-	if len(movedIDs) > 0 {
-		startOpening(movedIDs, movedRegions)
+	if len(announcedIDs) > 0 {
+		startOpening(announcedIDs, announcedRegions)
 	}
 	for batch := range slices.Chunk(regionIDs, manifestBatchSize) {
 		startOpening(batch, nil)
@@ -88,12 +88,12 @@ func (n *incarnation) openRegions(regionIDs []uint64, stored []metastore.Region)
 // attemptToOpenRegions returns the ids of the regions that failed to open.
 func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastore.Region) (failedIDs []uint64) {
 	var group sync.WaitGroup
-	slots := newReplaySlots()
+	loader := n.server.newRegionLoader(len(regionIDs))
 	for index, regionID := range regionIDs {
 		group.Go(func() {
 			err := errNotAssigned
 			if stored[index].Route.GetIncarnation() == n.id {
-				err = n.openRegion(stored[index], slots)
+				err = n.openRegion(stored[index], loader)
 			}
 			if err == nil {
 				return
@@ -124,7 +124,7 @@ func (n *incarnation) isListedInCatalog(regionID uint64) bool {
 }
 
 // openRegion must be followed by publishRegions.
-func (n *incarnation) openRegion(stored metastore.Region, slots replaySlots) error {
+func (n *incarnation) openRegion(stored metastore.Region, loader regionLoader) error {
 	// An older catalog may not show that the table was dropped.
 	if _, err := n.server.catalog.WaitForVersion(n.ctx, stored.Route.Version); err != nil {
 		return err
@@ -142,7 +142,7 @@ func (n *incarnation) openRegion(stored metastore.Region, slots replaySlots) err
 	}
 	// Start refuses a prepared region whose manifest has changed since.
 	if prepared := n.takePreparedRegion(stored.Route); prepared == nil || start(prepared) != nil {
-		opened, err := n.server.loadRegion(n.ctx, stored.Route, stored.Manifest, slots)
+		opened, err := loader.loadRegion(n.ctx, stored.Route, stored.Manifest)
 		if err != nil {
 			return err
 		}
@@ -182,7 +182,7 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 		for clock.Sleep(n.ctx, retryInterval) && n.index.Load().byID[owned.route.RegionId] == owned {
 			isFinal, err := n.server.logReader.IsFinal(n.ctx, owned.GetUndecidedLog())
 			if isFinal {
-				err = n.openRegion(stored, newReplaySlots())
+				err = n.openRegion(stored, n.server.newRegionLoader(1))
 				n.publishRegions()
 			} else if err == nil {
 				err = owned.commitUndecidedClock(&stored)

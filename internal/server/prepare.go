@@ -18,18 +18,20 @@ const preparedLifetime = 5 * time.Second
 
 // preparedRegion is a region that began to load before it was assigned.
 type preparedRegion struct {
-	// movedRoute is nil for a recovery. Otherwise a move stores it with manifest.
-	movedRoute *pb.Route
-	manifest   *pb.Manifest
+	// announcedRoute, unless nil, is what a move or a takeover is storing together with manifest.
+	announcedRoute *pb.Route
+	manifest       *pb.Manifest
+	// takeover, unless nil, has the state of the log that the load assumes.
+	takeover *pb.Takeover
 	// opened is valid once loaded is closed, and nil if the load failed.
 	opened *region.Region
 	loaded chan struct{}
 }
 
-// isMoveOf reports whether the announced move is the one that stored route.
-func (p *preparedRegion) isMoveOf(route *pb.Route) bool {
-	moved := p.movedRoute
-	return moved.GetMoveId() != 0 && moved.MoveId == route.MoveId && moved.Epoch == route.Epoch && moved.Incarnation == route.Incarnation
+// isStoredWith reports whether the announced transaction is the one that stored route.
+func (p *preparedRegion) isStoredWith(route *pb.Route) bool {
+	announced := p.announcedRoute
+	return announced.GetMoveId() != 0 && announced.MoveId == route.MoveId && announced.Epoch == route.Epoch && announced.Incarnation == route.Incarnation
 }
 
 // prepareRegions receives the calls of a move's owner, and those of a recovery.
@@ -39,11 +41,15 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 	if n.isStopping.Load() && request.WarmOnly {
 		return nil, errStopping
 	}
+	if takeover := request.Takeover; takeover != nil && len(takeover.Routes) == len(takeover.Manifests) && takeover.FinalLog != nil {
+		n.prepareAnnouncedRegions(takeover.Routes, takeover.Manifests, takeover)
+		return &pb.Empty{}, nil
+	}
 	if request.Manifest != nil && len(request.Routes) == 1 {
 		if request.WarmOnly {
 			return &pb.Empty{}, s.standbys.WarmRegion(ctx, request.Routes[0], request.Manifest)
 		}
-		n.prepareMovedRegion(request.Routes[0], request.Manifest)
+		n.prepareAnnouncedRegions(request.Routes, []*pb.Manifest{request.Manifest}, nil)
 		return &pb.Empty{}, nil
 	}
 	regionIDs := make([]uint64, len(request.Routes))
@@ -67,43 +73,49 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 func (n *incarnation) prepareRecoveredRegions(stored []metastore.Region) (started []*preparedRegion) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	slots := newReplaySlots()
+	loader := n.server.newRegionLoader(len(stored))
 	for _, candidate := range stored {
-		if prepared := (&preparedRegion{manifest: candidate.Manifest}); n.startPreparation(prepared, candidate.Route, slots) {
+		if prepared := (&preparedRegion{manifest: candidate.Manifest}); n.startPreparation(prepared, candidate.Route, loader) {
 			started = append(started, prepared)
 		}
 	}
 	return started
 }
 
-// prepareMovedRegion starts to load a region whose owner is committing route and manifest. It
+// prepareAnnouncedRegions starts to load regions whose routes and manifests are being committed. It
 // ignores a request for an earlier incarnation, and one that the catalog has overtaken: the
-// region may have opened and left since.
-func (n *incarnation) prepareMovedRegion(route *pb.Route, manifest *pb.Manifest) {
+// region may have opened and left since. takeover is nil for a move.
+func (n *incarnation) prepareAnnouncedRegions(routes []*pb.Route, manifests []*pb.Manifest, takeover *pb.Takeover) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
-	if route.Incarnation == n.id && listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch {
-		n.startPreparation(&preparedRegion{movedRoute: route, manifest: manifest}, route, newReplaySlots())
+	loader := n.server.newRegionLoader(len(routes))
+	if takeover != nil {
+		loader.logs = loader.logs.AssumeState(takeover.FailedIncarnation, takeover.FinalLog)
+	}
+	for index, route := range routes {
+		listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
+		if route.Incarnation == n.id && listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch {
+			n.startPreparation(&preparedRegion{announcedRoute: route, manifest: manifests[index], takeover: takeover}, route, loader)
+		}
 	}
 }
 
 // startPreparation reports whether it has started. The caller holds n.mutex.
-func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, slots replaySlots) bool {
+func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, loader regionLoader) bool {
 	// The assignment may have overtaken the request, and consumed the standby.
 	_, isOpening := n.opening[route.RegionId]
 	if isOpening || n.index.Load().byID[route.RegionId] != nil || n.prepared[route.RegionId] != nil || n.ctx.Err() != nil {
 		return false
 	}
 	n.prepared[route.RegionId], prepared.loaded = prepared, make(chan struct{})
-	n.tasks.Go(func() { n.retainPreparedRegion(prepared, route, slots) })
+	n.tasks.Go(func() { n.retainPreparedRegion(prepared, route, loader) })
 	return true
 }
 
-func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, route *pb.Route, slots replaySlots) {
+func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, route *pb.Route, loader regionLoader) {
 	ownerless := proto.CloneOf(route)
 	ownerless.Incarnation = 0
-	opened, err := n.server.loadRegion(n.ctx, ownerless, prepared.manifest, slots)
+	opened, err := loader.loadRegion(n.ctx, ownerless, prepared.manifest)
 	prepared.opened = opened
 	close(prepared.loaded)
 	if err == nil {
@@ -120,21 +132,21 @@ func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, route *pb.R
 	}
 }
 
-// findMovedRegion returns what the metastore stored with route, if the move that did so was
+// findAnnouncedRegion returns what the metastore stored with route, if that transaction was
 // announced. Only this incarnation can have changed that, after takePreparedRegion. The caller
 // holds n.mutex.
-func (n *incarnation) findMovedRegion(route *pb.Route) (stored metastore.Region, isFound bool) {
+func (n *incarnation) findAnnouncedRegion(route *pb.Route) (stored metastore.Region, isFound bool) {
 	prepared := n.prepared[route.RegionId]
-	if prepared == nil || !prepared.isMoveOf(route) {
+	if prepared == nil || !prepared.isStoredWith(route) {
 		return stored, false
 	}
 	manifest := proto.CloneOf(prepared.manifest)
-	manifest.Logs = []*pb.LogSource{{Incarnation: n.id, Epoch: route.Epoch}}
+	manifest.Logs = append(manifest.Logs, &pb.LogSource{Incarnation: n.id, Epoch: route.Epoch})
 	return metastore.Region{Route: route, Manifest: manifest, ManifestRevision: route.Version}, true
 }
 
 // takePreparedRegion waits for the region of route to load, if it was prepared. It discards
-// that of a move that failed.
+// that of a move that failed, and that of a failed takeover unless the log has ended as announced.
 func (n *incarnation) takePreparedRegion(route *pb.Route) *region.Region {
 	n.mutex.Lock()
 	prepared := n.prepared[route.RegionId]
@@ -144,9 +156,10 @@ func (n *incarnation) takePreparedRegion(route *pb.Route) *region.Region {
 		return nil
 	}
 	<-prepared.loaded
-	if prepared.opened != nil && prepared.movedRoute != nil && !prepared.isMoveOf(route) {
-		prepared.opened.Close()
-		return nil
+	if takeover := prepared.takeover; prepared.opened == nil || prepared.announcedRoute == nil || prepared.isStoredWith(route) ||
+		takeover != nil && n.server.logReader.HasSameRecords(n.ctx, takeover.FailedIncarnation, takeover.FinalLog) {
+		return prepared.opened
 	}
-	return prepared.opened
+	prepared.opened.Close()
+	return nil
 }

@@ -10,11 +10,11 @@ import (
 
 func TestAnnouncedManifestBelongsToOneEpochAndIncarnation(t *testing.T) {
 	announced := &pb.Route{RegionId: 1, MoveId: 7, Epoch: 2, Incarnation: 10}
-	n := &incarnation{id: 10, prepared: map[uint64]*preparedRegion{1: {movedRoute: announced, manifest: &pb.Manifest{}}}}
-	_, isFound := n.findMovedRegion(announced)
+	n := &incarnation{id: 10, prepared: map[uint64]*preparedRegion{1: {announcedRoute: announced, manifest: &pb.Manifest{}}}}
+	_, isFound := n.findAnnouncedRegion(announced)
 	require.True(t, isFound)
 	for _, recovered := range []*pb.Route{{RegionId: 1, MoveId: 7, Epoch: 4, Incarnation: 10}, {RegionId: 1, MoveId: 7, Epoch: 2, Incarnation: 11}} {
-		_, isFound = n.findMovedRegion(recovered)
+		_, isFound = n.findAnnouncedRegion(recovered)
 		require.False(t, isFound, "route=%v", recovered)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -23,27 +24,35 @@ func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysR
 	return response, nil
 }
 
-// replaySlots bounds the full replays of one batch of regions. Promotions hold little memory
-// and take no slot, so that all share one read of the log's state.
-type replaySlots chan struct{}
+// regionLoader loads one batch of regions.
+type regionLoader struct {
+	server *Server
+	logs   *wal.Reader
+	// replaySlots bounds the full replays. Promotions hold little memory and take no
+	// slot, so that all share one read of the log's state.
+	replaySlots chan struct{}
+}
 
-func newReplaySlots() replaySlots { return make(replaySlots, 32) }
+func (s *Server) newRegionLoader(regionCount int) regionLoader {
+	return regionLoader{s, s.logReader.ShareReads(regionCount), make(chan struct{}, 32)}
+}
 
 // loadRegion returns a region with the records of every log of manifest except the one
 // of route's owner. It promotes the region's standby, or else replays the whole logs.
-func (s *Server) loadRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest, slots replaySlots) (*region.Region, error) {
+func (l regionLoader) loadRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest) (*region.Region, error) {
+	s := l.server
 	startTime := time.Now()
 	loaded, err := s.standbys.Promote(ctx, route, manifest, func(ctx context.Context, incarnation, position uint64) (region.LogReader, error) {
-		return s.logReader.SkipPrefix(ctx, incarnation, position)
+		return l.logs.SkipPrefix(ctx, incarnation, position)
 	})
 	outcome := "promoted"
 	if err == nil {
 		s.promotionCount.Add(1)
 	} else {
 		outcome = err.Error()
-		slots <- struct{}{}
-		loaded, err = s.engine.Open(ctx, route, manifest, s.logReader)
-		<-slots
+		l.replaySlots <- struct{}{}
+		loaded, err = s.engine.Open(ctx, route, manifest, l.logs)
+		<-l.replaySlots
 	}
 	if err == nil && len(loaded.GetManifest().Logs) > 0 {
 		s.logger.Info("recovered region", "region", route.RegionId, "duration", time.Since(startTime), "standby", outcome)

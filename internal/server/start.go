@@ -211,7 +211,11 @@ func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
 func (s *Server) openLogStore(ctx context.Context, disk logstore.DiskIdentity) (err error) {
 	s.segments, err = logstore.Open(logstore.Config{
 		FS: s.config.FS, WakeupMode: s.config.WakeupMode, Directory: filepath.Join(s.config.DataDirectory, logDirectoryName),
-		SealLease: s.leases.SealLease, Disk: disk,
+		Disk: disk,
+		SealLease: func(ctx context.Context, incarnation uint64, hasSurrendered bool) error {
+			s.recordTransition() // The tail's copy and the promotions follow, and must not queue behind requests.
+			return s.leases.SealLease(ctx, incarnation, hasSurrendered)
+		},
 		ListOpenReplicas: func() ([]logstore.OpenReplica, error) {
 			return wal.ListOpenReplicas(ctx, s.metastore.GetKV(), s.config.Record.Name, disk.ID)
 		},

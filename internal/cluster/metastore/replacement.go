@@ -23,13 +23,15 @@ type Replacement struct {
 	// Caller is the live incarnation that owns Old. It is zero for a
 	// coordinator, which can reassign only the regions of expired incarnations.
 	Caller uint64
-	// ConfirmedExpiry is zero, or a fenced incarnation whose expiry the grantors have
-	// confirmed to this coordinator. Its record need not say so yet.
+	// ConfirmedExpiry is zero, or a fenced incarnation whose expiry the grantors have confirmed
+	// to this coordinator, its replicas at the latest through Puts. Its record need not say so yet.
 	ConfirmedExpiry uint64
 	// Conditions are further guards, which must stay false once they are false.
 	// A create needs RequireTable, and the table must change before one of its
 	// regions is deleted; otherwise a delayed attempt could create it again.
 	Conditions []*Condition
+	// Puts are further writes of the same transaction.
+	Puts []*Entry
 }
 
 // ReplaceRegions commits replacement atomically and returns the new regions as
@@ -187,7 +189,7 @@ func (r Replacement) buildTxn() ([]Region, *Txn) {
 	for _, owner := range listOwners(r.New) {
 		txn.Conditions = append(txn.Conditions, RequireLive(owner))
 	}
-	txn.Conditions = append(txn.Conditions, r.Conditions...)
+	txn.Conditions, txn.Puts = append(txn.Conditions, r.Conditions...), append(txn.Puts, r.Puts...)
 	return regions, txn
 }
 
@@ -204,7 +206,7 @@ func (r Replacement) resolveFailure(txn *Txn, entries []*Entry) (revision int64,
 	for index, entry := range entries {
 		switch prefix, id := parseKey(entry.Key); {
 		case IsSatisfied(txn.Conditions[index], entry.Revision):
-		case entry.Revision != 0 && bytes.Equal(entry.Value, values[entry.Key]):
+		case prefix == manifestPrefix && entry.Revision != 0 && bytes.Equal(entry.Value, values[entry.Key]): // Only a manifest has an operation id.
 			return entry.Revision, nil
 		case prefix == manifestPrefix:
 			changedManifest = entry

@@ -23,9 +23,11 @@ const (
 	// hedgeDelay is how long a read waits before it also asks the next server.
 	hedgeDelay  = 300 * time.Millisecond
 	readTimeout = 10 * time.Second
-	// A range of up to maxSharedBytes is fetched once for all regions, and a larger one region by region.
-	maxSharedBytes   = 128 << 10
-	sharedCacheBytes = 16 * maxSharedBytes
+	// A request for one region's records costs about as much as the transfer of requestCostBytes.
+	requestCostBytes = 32 << 10
+	// No range above maxSharedBytes is fetched once for all regions.
+	maxSharedBytes   = 2 << 20
+	sharedCacheBytes = 4 * maxSharedBytes
 )
 
 // Reader replays recovered logs. It is safe for concurrent use.
@@ -34,14 +36,23 @@ type Reader struct {
 	limiter     *processors.Limiter
 	// stateReads lets the regions of one takeover share a read of the log's state.
 	stateReads *singleflight.Group
-	chunks     *logstore.ChunkCache
-	// suffixes holds, by incarnation, what SkipPrefix has left of a log.
-	suffixes map[uint64]storedState
+	// chunks holds the ranges that are fetched once for all of regionCount regions.
+	chunks      *logstore.ChunkCache
+	regionCount int
+	// knownStates holds, by incarnation, an assumed state, or what SkipPrefix has left of a log.
+	knownStates map[uint64]storedState
 }
 
 // NewReader returns a reader whose replays hold a slot of limiter while they apply records.
 func NewReader(environment Environment, limiter *processors.Limiter) *Reader {
 	return &Reader{environment: environment, limiter: limiter, stateReads: &singleflight.Group{}, chunks: logstore.NewChunkCache(sharedCacheBytes)}
+}
+
+// ShareReads returns a reader for regionCount concurrent replays. It fetches a short range once for all of them.
+func (r *Reader) ShareReads(regionCount int) *Reader {
+	sharing := *r
+	sharing.regionCount = regionCount
+	return &sharing
 }
 
 // SkipPrefix returns a reader whose replays of the log of incarnation start at position.
@@ -60,15 +71,27 @@ func (r *Reader) SkipPrefix(ctx context.Context, incarnation, position uint64) (
 	for _, segment := range state.ClosedSegments {
 		segment.StartPosition = max(segment.StartPosition, position)
 	}
-	resumed := *r
-	resumed.suffixes = map[uint64]storedState{incarnation: state}
-	return &resumed, nil
+	return r.AssumeState(incarnation, state.LogState), nil
+}
+
+// AssumeState returns a reader that takes state for the stored state of the log of incarnation.
+func (r *Reader) AssumeState(incarnation uint64, state *pb.LogState) *Reader {
+	assuming := *r
+	assuming.knownStates = map[uint64]storedState{incarnation: {LogState: state}}
+	return &assuming
+}
+
+// HasSameRecords reports whether a replay of the log of incarnation gives what it gave under
+// assumed, which a FinalCommitter has received.
+func (r *Reader) HasSameRecords(ctx context.Context, incarnation uint64, assumed *pb.LogState) bool {
+	state, err := r.getRecoveredState(ctx, incarnation)
+	return err == nil && state.isComplete() && state.ClosedPosition == assumed.GetClosedPosition()
 }
 
 // getRecoveredState returns a state that the caller may modify.
 func (r *Reader) getRecoveredState(ctx context.Context, incarnation uint64) (state storedState, err error) {
-	state, isSuffix := r.suffixes[incarnation]
-	if !isSuffix {
+	state, isKnown := r.knownStates[incarnation]
+	if !isKnown {
 		result, readErr, isShared := r.stateReads.Do(formatStateKey(incarnation), func() (any, error) { return r.environment.getState(ctx, incarnation) })
 		// A shared read may have begun before this call, so only a final state is current.
 		state, err = result.(storedState), readErr
@@ -197,7 +220,7 @@ func (r *Reader) readRecords(ctx context.Context, serverIDs []uint64, request *p
 		}
 		return response, err
 	}
-	if request.EndPosition-request.StartPosition > maxSharedBytes {
+	if request.EndPosition-request.StartPosition > uint64(min(r.regionCount*requestCostBytes, maxSharedBytes)) {
 		return read(request)
 	}
 	return r.chunks.SelectRecords(ctx, request, func() ([]byte, error) {

@@ -12,17 +12,26 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
+// FinalCommitter may commit the conditions and puts of txn, which make state the final one of a log,
+// as part of a larger transaction. Unless it reports that it has, the recovery stores state by itself.
+type FinalCommitter func(state *pb.LogState, txn *metastore.Txn) (isCommitted bool)
+
 // Recover makes the log of a fenced incarnation replayable. It is FinalizeLog, but
 // also succeeds if the tail stays undecided.
 func Recover(ctx context.Context, environment Environment, incarnation uint64) error {
-	_, _, err := environment.recoverLog(ctx, incarnation, Acceptance{})
+	return RecoverAndCommit(ctx, environment, incarnation, nil)
+}
+
+// RecoverAndCommit is Recover that offers a complete log to commitFinal, unless that is nil.
+func RecoverAndCommit(ctx context.Context, environment Environment, incarnation uint64, commitFinal FinalCommitter) error {
+	_, _, err := environment.recoverLog(ctx, incarnation, Acceptance{}, commitFinal)
 	return err
 }
 
-// RecoverDuringFence is one attempt of Recover for a writer that has surrendered. It seals and
+// RecoverDuringFence is one attempt of RecoverAndCommit for a writer that has surrendered. It seals and
 // copies while the fence commits, and stores the result once fenced is closed. Unless it
 // reports that the log is final, call Recover.
-func RecoverDuringFence(ctx context.Context, environment Environment, incarnation uint64, fenced <-chan struct{}) (isFinal bool) {
+func RecoverDuringFence(ctx context.Context, environment Environment, incarnation uint64, fenced <-chan struct{}, commitFinal FinalCommitter) (isFinal bool) {
 	state, err := environment.getState(ctx, incarnation)
 	if err != nil {
 		return false
@@ -40,10 +49,21 @@ func RecoverDuringFence(ctx context.Context, environment Environment, incarnatio
 	select {
 	case <-fenced:
 	case <-ctx.Done():
+		return false
 	}
-	// The swap fails if the writer has registered a segment since the read.
-	state, _, err = environment.swapState(ctx, incarnation, storedState{recovered, state.revision}, metastore.RequireFenced(incarnation))
+	state, err = environment.storeRecoveredState(ctx, incarnation, storedState{recovered, state.revision}, commitFinal)
 	return err == nil && state.IsFinal
+}
+
+// storeRecoveredState returns the stored state, which has no revision if commitFinal has stored it.
+// It stores nothing if another recovery has, or if the writer has registered a segment since state.revision.
+func (e Environment) storeRecoveredState(ctx context.Context, incarnation uint64, state storedState, commitFinal FinalCommitter) (storedState, error) {
+	isFenced := metastore.RequireFenced(incarnation)
+	if commitFinal != nil && state.isComplete() && commitFinal(state.LogState, newSwapTxn(incarnation, state, isFenced)) {
+		return storedState{LogState: state.LogState}, nil
+	}
+	state, _, err := e.swapState(ctx, incarnation, state, isFenced)
+	return state, err
 }
 
 // FinalizeLog makes the log of a fenced incarnation final: it seals the open
@@ -55,7 +75,7 @@ func RecoverDuringFence(ctx context.Context, environment Environment, incarnatio
 // original disks. Records that no server can supply are dropped only under an accepted
 // loss, also from a log that is already final.
 func FinalizeLog(ctx context.Context, environment Environment, incarnation uint64) error {
-	state, _, err := environment.recoverLog(ctx, incarnation, Acceptance{})
+	state, _, err := environment.recoverLog(ctx, incarnation, Acceptance{}, nil)
 	if err == nil && !state.IsFinal {
 		return &AwaitError{Incarnation: incarnation, ServerIDs: listOtherReplicas(state.OpenSegments, state.UndecidedTail.GetServerIds())}
 	}
@@ -82,14 +102,16 @@ func (a Acceptance) prepareLoss(ctx context.Context) error {
 // servers of accepted should hold, and that no server can supply. It reports whether it has
 // given up any. A log that is live, deleted, or awaits other servers is no error.
 func DropMissingRecords(ctx context.Context, environment Environment, incarnation uint64, accepted Acceptance) (hasDropped bool, err error) {
-	_, hasDropped, err = environment.recoverLog(ctx, incarnation, accepted)
+	_, hasDropped, err = environment.recoverLog(ctx, incarnation, accepted, nil)
 	if _, isAwaiting := errors.AsType[*AwaitError](err); isAwaiting || errors.Is(err, metastore.ErrRejected) || errors.Is(err, metastore.ErrNotFound) {
 		return false, nil
 	}
 	return hasDropped, err
 }
 
-func (e Environment) recoverLog(ctx context.Context, incarnation uint64, accepted Acceptance) (state storedState, hasDropped bool, err error) {
+func (e Environment) recoverLog(
+	ctx context.Context, incarnation uint64, accepted Acceptance, commitFinal FinalCommitter,
+) (state storedState, hasDropped bool, err error) {
 	// The state is read after the fence, so the writer can no longer add a segment.
 	record, err := metastore.NewStore(e.Metastore).GetIncarnation(ctx, incarnation)
 	if err != nil {
@@ -109,6 +131,9 @@ func (e Environment) recoverLog(ctx context.Context, incarnation uint64, accepte
 	for _, serverID := range accepted.ServerIDs {
 		declared.maxAcceptedIncarnations[serverID] = max(declared.maxAcceptedIncarnations[serverID], accepted.MaxIncarnation)
 	}
+	if len(declared.isGone) > 0 {
+		commitFinal = nil // dropLostRecords must precede a replay.
+	}
 	if !state.IsFinal {
 		recovered, err := (&tailRecovery{
 			copySet: newCopySet(e, incarnation), state: state.LogState, stateRevision: state.revision, declared: declared,
@@ -118,8 +143,7 @@ func (e Environment) recoverLog(ctx context.Context, incarnation uint64, accepte
 			hasDropped, err = true, accepted.prepareLoss(ctx)
 		}
 		if err == nil && !proto.Equal(recovered, state.LogState) {
-			// A failed swap means that another recovery has stored its result.
-			state, _, err = e.swapState(ctx, incarnation, storedState{recovered, state.revision})
+			state, err = e.storeRecoveredState(ctx, incarnation, storedState{recovered, state.revision}, commitFinal)
 		}
 		if err != nil {
 			return state, false, err

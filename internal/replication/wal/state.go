@@ -67,6 +67,11 @@ type storedState struct {
 // isRecovered reports whether the log is sealed and can be replayed.
 func (s storedState) isRecovered() bool { return s.IsFinal || s.UndecidedTail != nil }
 
+// isComplete reports whether the log is final, and has every acknowledged record.
+func (s storedState) isComplete() bool {
+	return s.IsFinal && !s.MayHaveLostRecords && !s.HasUnconfirmedEnd && s.getContiguousEnd() >= s.ClosedPosition
+}
+
 func (s storedState) listServers() []uint64 {
 	return listServerIDs(append(slices.Clip(s.ClosedSegments), s.UndecidedTail), s.OpenSegments)
 }
@@ -95,17 +100,21 @@ func (e Environment) getState(ctx context.Context, incarnation uint64) (storedSt
 	return decodeState(entry)
 }
 
+func newSwapTxn(incarnation uint64, state storedState, conditions ...*metastore.Condition) *metastore.Txn {
+	key := formatStateKey(incarnation)
+	return &metastore.Txn{
+		Conditions: append(conditions, metastore.RequireRevision(key, state.revision)),
+		Puts:       []*metastore.Entry{metastore.NewPut(key, state.LogState)},
+		Reads:      []string{key},
+	}
+}
+
 // swapState stores state if the record is still at state.revision and the
 // conditions hold. It returns the stored state in either case.
 func (e Environment) swapState(
 	ctx context.Context, incarnation uint64, state storedState, conditions ...*metastore.Condition,
 ) (current storedState, isCommitted bool, err error) {
-	key := formatStateKey(incarnation)
-	result, err := metastore.CommitTxn(ctx, e.Metastore, &metastore.Txn{
-		Conditions: append(conditions, metastore.RequireRevision(key, state.revision)),
-		Puts:       []*metastore.Entry{metastore.NewPut(key, state.LogState)},
-		Reads:      []string{key},
-	})
+	result, err := metastore.CommitTxn(ctx, e.Metastore, newSwapTxn(incarnation, state, conditions...))
 	if err != nil {
 		return storedState{}, false, fmt.Errorf("commit the state of log %d: %w", incarnation, err)
 	}

@@ -112,11 +112,11 @@ func TestRecoveryDuringFenceStoresNothingForALiveIncarnation(t *testing.T) {
 		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
 		log.writeRecords(10, 100)
 		close(fenced)
-		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced))
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced, nil))
 		require.False(c, log.getStoredState().IsFinal)
 
 		c.fenceNode(c.nodes[0])
-		require.True(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced))
+		require.True(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced, nil))
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }
@@ -131,7 +131,7 @@ func TestRecoveryDuringFenceYieldsToALateCommitOfTheWriter(t *testing.T) {
 			assert.NoError(c, log.commitState(c.Context(), log.getStoredState()))
 			c.fenceNode(c.nodes[0])
 		})
-		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced))
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced, nil))
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }

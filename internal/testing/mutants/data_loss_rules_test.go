@@ -40,7 +40,7 @@ var dataLossMutants = []mutant{
 	},
 	{
 		"an announced move matches only its own epoch",
-		"server/prepare.go", "moved.Epoch == route.Epoch", "true",
+		"server/prepare.go", "announced.Epoch == route.Epoch", "true",
 		"server", "AnnouncedManifestBelongs",
 	},
 	{

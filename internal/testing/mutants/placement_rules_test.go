@@ -46,7 +46,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"a moved region opens with the manifest of the attempt that committed",
-		"server/prepare.go", "moved.MoveId == route.MoveId", "true",
+		"server/prepare.go", "announced.MoveId == route.MoveId", "true",
 		"server", "DiscardsTheManifestOfAFailedMove",
 	},
 	{

@@ -110,7 +110,7 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"a log that was sealed before its fence becomes final only after it",
-		"replication/wal/recovery.go", "metastore.RequireFenced(incarnation))", ")",
+		"replication/wal/recovery.go", "swapState(ctx, incarnation, state, isFenced)", "swapState(ctx, incarnation, state)",
 		"replication/wal", "StoresNothingForALiveIncarnation",
 	},
 	{

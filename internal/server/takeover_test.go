@@ -1,0 +1,130 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+type commitFunc = func() (*metastore.TxnResult, error)
+
+// findFinalLogKey returns the key of the log that txn stores together with routes, or "".
+func findFinalLogKey(txn *metastore.Txn) string {
+	index := slices.IndexFunc(txn.Puts, func(put *metastore.Entry) bool { return strings.HasPrefix(put.Key, "log/") })
+	if index < 0 || !isRouteCommit(txn) {
+		return ""
+	}
+	return txn.Puts[index].Key
+}
+
+// failWithRecords fails the owner of a row that its standby has, and of one that only the log has.
+// It requires both rows and a promotion.
+func (f *fixture) failWithRecords(failServer func(*fixture, string)) {
+	f.mutateRow(newPut("a", "fed"))
+	time.Sleep(2 * time.Second) // The coordinators' first grants expire.
+	owner, successor := f.findOwner("a"), f.waitForSuccessor()
+	f.mutateRow(newPut("b", "logged"))
+	failServer(f, owner)
+	require.Equal(f.t, []string{"a=fed", "b=logged"}, f.scanTable())
+	require.Equal(f.t, 1, f.getMetric(successor, "standby_promotions_total"))
+}
+
+func TestTakeoverIsOneTransactionAndNeedsNoRead(t *testing.T) {
+	for name, failServer := range map[string]func(*fixture, string){
+		"crash":   (*fixture).KillServer,
+		"silence": func(f *fixture, name string) { f.Fabric.Isolate(name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var logKey atomic.Value
+			interceptor := func(_ context.Context, txn *metastore.Txn, commit commitFunc) (*metastore.TxnResult, error) {
+				if key := findFinalLogKey(txn); key != "" {
+					logKey.Store(key)
+					time.Sleep(time.Millisecond)
+				}
+				if logKey.Load() != nil && slices.ContainsFunc(txn.Reads, func(key string) bool { return key == logKey.Load() || strings.HasPrefix(key, "manifest/") }) {
+					return nil, errors.New("the test refuses reads of manifests and of the failed log")
+				}
+				return commit()
+			}
+			runCluster(t, memcluster.Options{Interceptor: interceptor}, func(t *testing.T, f *fixture) {
+				f.failWithRecords(failServer)
+				require.NotNil(t, logKey.Load())
+				// The commit needs the revision of the stored manifest.
+				require.NoError(t, f.table.Flush(t.Context()))
+			})
+		})
+	}
+}
+
+func TestWritesSurviveASuccessorThatDiesAfterItsFirst(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.StartServer("server-5")
+		f.failWithRecords((*fixture).KillServer)
+		f.mutateRow(newPut("c", "successor"))
+		f.KillServer(f.findOwner("a"))
+		require.Equal(t, []string{"a=fed", "b=logged", "c=successor"}, f.scanTable())
+	})
+}
+
+// The new revision stands for a segment that the writer has registered, and that no seal has reached.
+func TestTakeoverYieldsToALaterStateOfTheLogAndKeepsTheStandby(t *testing.T) {
+	var cluster atomic.Pointer[memcluster.Cluster]
+	var hasChangedLog atomic.Bool
+	interceptor := func(ctx context.Context, txn *metastore.Txn, commit commitFunc) (*metastore.TxnResult, error) {
+		key := findFinalLogKey(txn)
+		if key == "" || hasChangedLog.Swap(true) {
+			return commit()
+		}
+		time.Sleep(time.Millisecond)
+		entry, err := metastore.GetEntry(ctx, cluster.Load().Metastore, key)
+		assert.NoError(t, err)
+		_, err = metastore.CommitTxn(ctx, cluster.Load().Metastore, &metastore.Txn{Puts: []*metastore.Entry{{Key: key, Value: entry.Value}}})
+		assert.NoError(t, err)
+		result, err := commit()
+		assert.False(t, result.GetCommitted())
+		return result, err
+	}
+	runCluster(t, memcluster.Options{Interceptor: interceptor}, func(t *testing.T, f *fixture) {
+		cluster.Store(f.Cluster)
+		f.failWithRecords((*fixture).KillServer)
+		require.True(t, hasChangedLog.Load())
+	})
+}
+
+func TestSuccessorDiscardsATakeoverWhoseLogEndsElsewhere(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("r", "logged"))
+		owner, successor := f.findOwner("r"), f.findServerRecord(f.waitForSuccessor())
+		route := f.Servers[owner].GetCatalog().FindTargetRoute(f.newTarget("r"))
+		stored, err := metastore.NewStore(f.Metastore).GetRegions(t.Context(), []uint64{route.RegionId})
+		require.NoError(t, err)
+		takeover := &pb.Takeover{
+			FailedIncarnation: route.Incarnation, FinalLog: &pb.LogState{IsFinal: true}, Routes: []*pb.Route{route}, Manifests: []*pb.Manifest{stored[0].Manifest},
+		}
+		route.Epoch, route.ServerId, route.Incarnation, route.MoveId = route.Epoch+1, successor.Id, successor.Incarnation, 1
+		peer := rpc.NewClient(f.Fabric.GetHost(memcluster.ClientHost), successor.PeerAddress)
+		defer peer.Close()
+		_, err = noderpc.PrepareRegions.Call(t.Context(), peer, &pb.PrepareRegionsRequest{Takeover: takeover})
+		require.NoError(t, err)
+
+		time.Sleep(time.Millisecond)
+		err = f.callMethod(f.connectToServer(successor.Name), rpc.MethodGet, encodeGet(f.newTarget("r")))
+		require.Equal(t, rpc.CodeWrongServer, rpc.GetCode(err), "an announcement alone gives no ownership")
+		f.KillServer(owner)
+		require.Equal(t, "logged", f.getValue("r"))
+		require.Equal(t, successor.Name, f.findOwner("r"))
+	})
+}
