@@ -21,6 +21,8 @@ const (
 	// A closed window becomes one file after one to two times 1/closingDelayDivisor of a window without a
 	// write, so that a bulk load is not rewritten at once. With maxSurplusFileCount files to save it does not wait.
 	closingDelayDivisor, maxSurplusFileCount = 8, 8
+	// A file is cut only if it has the bytes of minCutWindowCount windows, so that its halves do not join again.
+	minCutWindowCount = 4
 	// Windows keep overwritten rows. They are all merged once this share of the bytes overwrites older windows.
 	defaultMaxOverlapPercent = 25
 )
@@ -120,4 +122,20 @@ func (p Policy) hasOverwrittenWindows(manifest *pb.Manifest, windows []Interval)
 		overlapBytes += manifest.Files[window.Start].OverlapBytes
 	}
 	return overlapBytes > 0 && overlapBytes*100 >= SumReferencedBytes(manifest.Files)*cmp.Or(p.MaxOverlapPercent, defaultMaxOverlapPercent)
+}
+
+// SelectCutTimestamp returns the cell timestamp at which the compaction of inputs divides its rows between two
+// files, or zero. The oldest file is cut when its cells expire and span several windows, as after an import or a
+// full compaction. Its newer half then needs no rewrite for long, so a row is cut about log2(windows) times.
+func (p Policy) SelectCutTimestamp(manifest *pb.Manifest, inputs Interval, now, minTimestamp, maxTimestamp int64) int64 {
+	oldest, duration := manifest.Files[0], p.getWindowDuration(manifest.Schema)
+	if inputs != (Interval{0, 1}) || duration == 0 || !hasOverdueCells(oldest, now, 0) || oldest.IsMarkedForCompaction ||
+		oldest.ReferencedBytes < minCutWindowCount*p.GetMinWindowBytes() {
+		return 0
+	}
+	start, end := max(minTimestamp, now-manifest.Schema.GetShortestTTL()), min(maxTimestamp, cmp.Or(oldest.WindowTimestamp, now))
+	if end-start < 2*duration {
+		return 0
+	}
+	return start + (end-start)/2
 }

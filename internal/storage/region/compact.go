@@ -62,7 +62,7 @@ func (r *Region) FinishSchemaChange() error {
 	return r.compactor.compactSelectedFiles(r.engine.lifetime, compaction.SelectPrecedingFiles)
 }
 
-// compactSelectedFiles replaces the files that selectFiles returns by one file.
+// compactSelectedFiles replaces the files that selectFiles returns by one file, or by the two of a cut.
 func (c *compactor) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) compaction.Interval) error {
 	r := c.region
 	if selectFiles(r.GetManifest()).IsEmpty() {
@@ -112,7 +112,9 @@ func (c *compactor) replaceFiles(ctx context.Context, selectFiles func(*pb.Manif
 	if rewrite.isUntouchedByPurge(set, inputs) {
 		return r.UpdateManifest(ctx, func(manifest *pb.Manifest) { manifest.Files[inputs.Start].AwaitsPurge = false })
 	}
-	files, err := rewrite.compactFiles(inputs, horizon, &sortedFile{set: set, expiryTime: r.getExpiryTime(set, readPoint)})
+	next := &sortedFile{set: set, expiryTime: r.getExpiryTime(set, readPoint)}
+	next.cutTimestamp = r.engine.selectCutTimestamp(set, inputs, next.expiryTime)
+	files, err := rewrite.compactFiles(inputs, horizon, next)
 	if err != nil {
 		return err
 	}

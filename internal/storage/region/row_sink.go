@@ -38,6 +38,8 @@ type sortedFile struct {
 	writeTimestamp, inheritedResultTime int64
 	// windowTimestamp replaces the newest timestamp of the file's cells, unless it is zero.
 	windowTimestamp int64
+	// cutTimestamp, unless zero, gives the rows with an earlier cell a file of their own.
+	cutTimestamp int64
 	// purges is set if the file must lose what deletingSources hide, and its needless tombstones.
 	purges          bool
 	deletingSources []merge.Source
@@ -49,7 +51,7 @@ type sortedFile struct {
 	rewriter *timestampRewriter
 }
 
-// mergeRows writes the merge of sources as one file. It returns no reference if there is
+// mergeRows writes the merge of sources as one file, or as the two of a cut. It returns no reference if there is
 // nothing to store.
 func (j *job) mergeRows(sources []merge.Source, next *sortedFile) ([]*pb.FileReference, error) {
 	sink := j.newRowSink(next.set.schema, &j.engine.memory.jobs, jobBufferBytes)
@@ -57,16 +59,24 @@ func (j *job) mergeRows(sources []merge.Source, next *sortedFile) ([]*pb.FileRef
 	sink.rewriter = next.rewriter
 	retention := merge.Retention{Schema: next.set.schema, Now: next.expiryTime}
 	older, output := next.set.listFileSources(0, next.olderCount), merge.Output(sink)
+	cutter := rowCutter{newer: sink, cutTimestamp: next.cutTimestamp}
+	if next.cutTimestamp != 0 {
+		cutter.older = j.newRowSink(next.set.schema, &j.engine.memory.jobs, jobBufferBytes)
+		defer cutter.older.memory.releaseAll()
+		output = cutter
+	}
 	if next.purges {
-		output = merge.NewEraser(j.ctx, next.deletingSources, older, retention, sink)
+		output = merge.NewEraser(j.ctx, next.deletingSources, older, retention, output)
 	}
 	if err := merge.Compact(j.ctx, sources, older, retention, output); err != nil {
 		return nil, err
 	}
-	if sink.isEmpty() && len(next.requestIDs.Data) == 0 {
-		return nil, nil
+	olderFiles, err := cutter.finishOlderFile(next)
+	if err != nil || sink.isEmpty() && len(next.requestIDs.Data) == 0 {
+		return olderFiles, err
 	}
-	return sink.finishFile(next)
+	files, err := sink.finishFile(next)
+	return append(olderFiles, files...), err
 }
 
 // rewriteFiles merges all files of source, which need not be the manifest of an open region.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 )
 
 // overlapSampleCount rows of a new file are looked up in the older ones.
@@ -48,4 +49,43 @@ func (j *job) estimateOverlapBytes(written *file, older []*file) uint64 {
 // countUnmergedFiles is what the limits on the number of a region's files apply to.
 func (e *Engine) countUnmergedFiles(manifest *pb.Manifest) int {
 	return e.config.Policy.CountUnmergedFiles(manifest)
+}
+
+// selectCutTimestamp returns sortedFile.cutTimestamp for a compaction.
+func (e *Engine) selectCutTimestamp(set *sourceSet, inputs compaction.Interval, expiryTime int64) int64 {
+	if inputs.Start > 0 || e.isBelowVersion4() {
+		return 0
+	}
+	properties, err := set.files[0].reader.GetProperties()
+	if err != nil {
+		return 0 // The compaction reports it.
+	}
+	return e.config.Policy.SelectCutTimestamp(set.manifest, inputs, expiryTime, properties.MinTimestamp, properties.MaxTimestamp)
+}
+
+// rowCutter is a merge.Output that divides whole rows between two files, whose order is therefore free.
+// No file may be older than they are.
+type rowCutter struct {
+	older, newer *rowSink
+	cutTimestamp int64
+}
+
+func (c rowCutter) Add(delta *row.Delta) error {
+	if delta.MinTimestamp < c.cutTimestamp {
+		return c.older.Add(delta)
+	}
+	return c.newer.Add(delta)
+}
+
+func (c rowCutter) SetRangeTombstones(tombstones []row.Range) { c.older.SetRangeTombstones(tombstones) }
+
+// SkipRow implements merge.SkipObserver.
+func (c rowCutter) SkipRow() { c.older.SkipRow() }
+
+// finishOlderFile returns no reference if the file has no row. The newer one has the request ids of next.
+func (c rowCutter) finishOlderFile(next *sortedFile) ([]*pb.FileReference, error) {
+	if c.older == nil || c.older.isEmpty() {
+		return nil, nil
+	}
+	return c.older.finishFile(&sortedFile{set: next.set, expiryTime: next.expiryTime, writeTimestamp: next.writeTimestamp, windowTimestamp: c.cutTimestamp})
 }

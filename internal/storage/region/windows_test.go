@@ -282,3 +282,25 @@ func TestImportedHistoryHasWindowsAndIsNewestInAge(t *testing.T) {
 		}
 	})
 }
+
+func TestFileOfManyWindowsIsCutAsItExpires(t *testing.T) {
+	const windowCount = 60
+	runWithRegion(t, windowConfig, &pb.Family{TtlMicroseconds: windowCount * windowDuration.Microseconds()}, func(h *harness) {
+		h.writeWindows(windowCount)
+		h.compactRegion()
+		initialBytes := h.Engine.GetCounters().CompactedBytes
+		for remainingCount := windowCount; remainingCount > 0; remainingCount-- {
+			h.clock.AddDuration(windowDuration + time.Minute)
+			h.runScheduler(time.Second)
+			h.clock.AddDuration(compaction.MaxObsoleteAge)
+			h.runScheduler(time.Second)
+			clusterTime, _ := h.clusterClock.ReadTime()
+			expectedCount := max(2*windowCount-int((clusterTime-startTime)/windowDuration.Microseconds()), 0)
+			require.Len(h.t, listKeys(h.t, h.region), expectedCount*windowRowCount)
+		}
+		require.Zero(h.t, h.getFileCount())
+		writeCount := float64(h.Engine.GetCounters().CompactedBytes-initialBytes) / float64(initialBytes)
+		h.t.Logf("%.1f writes per row", writeCount)
+		require.Less(h.t, writeCount, 8.0)
+	})
+}

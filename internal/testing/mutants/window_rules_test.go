@@ -49,6 +49,16 @@ var windowMutants = []mutant{
 		"storage/region", "ExpiredFileKeepsItsTombstones",
 	},
 	{
+		"windows: a file of many windows is cut as it expires",
+		"storage/compaction/windows.go", "return start + (end-start)/2", "return 0",
+		"storage/region", "FileOfManyWindowsIsCut",
+	},
+	{
+		"windows: both files of a cut commit together",
+		"storage/region/row_sink.go", "return append(olderFiles, files...), err", "return files, err",
+		"storage/region", "FileOfManyWindowsIsCut",
+	},
+	{
 		"windows: a purge rewrites a file at its own position",
 		"storage/region/compact.go", "slices.Replace(manifest.Files, inputs.Start, inputs.End, files...)", "append(slices.Delete(manifest.Files, inputs.Start, inputs.End), files...)",
 		"storage/region", "PurgeRewritesOnlyTouchedWindows",
