@@ -37,6 +37,16 @@ func OpenEvent(isReady func(number uintptr) bool) (*Descriptor, error) {
 	return registerDescriptor(uintptr(number), "eventfd", isReady)
 }
 
+// OpenEpoll returns an epoll instance whose Wait evaluates isReady.
+func OpenEpoll(isReady func(number uintptr) bool) (*Descriptor, error) {
+	number, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	_ = unix.SetNonblock(number, true) // Otherwise registerDescriptor fails.
+	return registerDescriptor(uintptr(number), "epoll", isReady)
+}
+
 func registerDescriptor(number uintptr, name string, isReady func(uintptr) bool) (*Descriptor, error) {
 	file := os.NewFile(number, name)
 	raw, err := file.SyscallConn()
@@ -63,6 +73,12 @@ func ResetCounter(number uintptr) bool {
 	return errno == 0
 }
 
+// IncrementCounter causes an event of an eventfd.
+func IncrementCounter(number uintptr) {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, number, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+}
+
 // Close must not overlap Wait.
 func (d *Descriptor) Close() {
 	d.mutex.Lock()
@@ -87,8 +103,7 @@ func (s *eventSignal) Send() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !wasSent && !s.isClosed {
-		increment := uint64(1)
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, s.Number, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+		IncrementCounter(s.Number)
 	}
 }
 

@@ -223,7 +223,7 @@ func (r Responder) sendReply(code Code, payload []byte) {
 	switch {
 	case r.conn.hasEnded.Load():
 	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code)}, payload):
-		r.conn.flushOutsideBatch()
+		r.conn.server.flusher.flushReplies(r.conn)
 	default:
 		r.conn.cancel()
 	}

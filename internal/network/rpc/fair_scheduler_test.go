@@ -17,9 +17,14 @@ import (
 )
 
 func TestBacklogOfAFairServerLetsOtherGoroutinesRun(t *testing.T) {
+	checkBacklogLetsOtherGoroutinesRun(t, transport.TCP{})
+	checkBacklogLetsOtherGoroutinesRun(t, transport.ClientTCP)
+}
+
+func checkBacklogLetsOtherGoroutinesRun(t *testing.T, network transport.TCP) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const requestCount, payloadBytes = 1000, 20
-	server, listener := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(defaultBudgetBytes)), openListener(t, transport.TCP{}, "127.0.0.1:0")
+	server, listener := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(defaultBudgetBytes)), openListener(t, network, "127.0.0.1:0")
 	t.Cleanup(server.Close)
 	var handledCount atomic.Int64
 	observedCounts := make(chan int64, 1)
@@ -54,9 +59,9 @@ type resumedConn struct {
 	resume <-chan struct{}
 }
 
-func (c resumedConn) WatchReadable(onReadable func() error) error {
+func (c resumedConn) WatchReadable(onReadable func(transport.LoopWorker) error) error {
 	<-c.resume
-	return onReadable()
+	return onReadable(nil)
 }
 
 func (resumedConn) TryRead(buffer []byte) (int, error) {

@@ -30,10 +30,10 @@ func (l *countingListener) Accept() (net.Conn, error) {
 	return countingConn{conn, conn.(transport.NonBlockingReader), &l.extraReadCount}, nil
 }
 
-func (c countingConn) WatchReadable(onReadable func() error) error {
-	return c.reader.WatchReadable(func() error {
+func (c countingConn) WatchReadable(onReadable func(transport.LoopWorker) error) error {
+	return c.reader.WatchReadable(func(worker transport.LoopWorker) error {
 		c.extraReadCount.Add(-1)
-		return onReadable()
+		return onReadable(worker)
 	})
 }
 

@@ -43,6 +43,9 @@ type frameReader struct {
 	setDeadline func(time.Time) error
 	// upload is nil unless the server spills.
 	upload *slowUpload
+	// worker is nil unless other connections wait for this goroutine. It then reads one quantum
+	// and handles its frames. All that may take longer follows leaveLoop.
+	worker transport.LoopWorker
 
 	partial      *buffer // an incomplete frame, or nil
 	missingBytes int     // a lower bound of what partial lacks
@@ -67,15 +70,26 @@ func (r *frameReader) readFrames(conn net.Conn) error {
 	}
 }
 
-func (r *frameReader) readAvailable() (err error) {
+func (r *frameReader) readAvailable(worker transport.LoopWorker) (err error) {
+	if r.worker = worker; r.partial != nil || r.skippedBytes > 0 {
+		r.leaveLoop()
+	}
 	capacityBytes := readBytes
 	if r.fair != nil {
-		capacityBytes, r.hasWaited = blockingReadBytes, r.fair.waitForQuantum(r.lastReadBytes, false)
+		capacityBytes, r.hasWaited = blockingReadBytes, r.worker == nil && r.fair.waitForQuantum(r.lastReadBytes, false)
 	}
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = r.readBatch(r.nonBlocking.TryRead, capacityBytes)
 	}
 	return err
+}
+
+// leaveLoop gives the connection a goroutine of its own until readAvailable returns.
+func (r *frameReader) leaveLoop() {
+	if r.worker != nil {
+		r.worker.Detach()
+		r.worker = nil
+	}
 }
 
 // readBatch reads once and handles the complete frames. After a short read,
@@ -106,9 +120,12 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 		isFullRead, bufferedBytes := byteCount == len(space), len(b.data)
 		var parseErr error
 		b.data, r.missingBytes, parseErr = parseFrames(b.data, r.handler)
-		hasMore = r.handler.finishBatch() || isFullRead || len(b.data) > 0
+		hasMore = r.handler.finishBatch() && r.worker == nil || isFullRead || len(b.data) > 0
 		if parseErr != nil {
 			return false, parseErr
+		}
+		if hasMore {
+			r.leaveLoop()
 		}
 		hasHandledFrame := len(b.data) < bufferedBytes
 		if r.fair != nil && isFullRead && hasHandledFrame {

@@ -56,7 +56,7 @@ func newTestClient(t testing.TB, network transport.Network, listener net.Listene
 }
 
 func startTCPPair(t testing.TB) (*Server, *Client) {
-	server, listener := newEchoServer(t), openListener(t, transport.TCP{}, "127.0.0.1:0")
+	server, listener := newEchoServer(t), openListener(t, transport.ClientTCP, "127.0.0.1:0")
 	server.Serve(listener)
 	return server, newTestClient(t, transport.TCP{}, listener)
 }

@@ -35,6 +35,7 @@ type Server struct {
 	acceptedCount   atomic.Uint64
 	isStarting      atomic.Bool
 	versionSource   VersionSource
+	flusher         replyFlusher
 	getNode         func() Node
 	spillSpace      *spillSpace       // set by EnableSpilling
 	scheduler       *fairScheduler    // nil unless the server is fair

@@ -46,6 +46,8 @@ type serverConn struct {
 	hasEnded atomic.Bool
 	// isInBatch promises that the reader will soon flush the writer's queue.
 	isInBatch atomic.Bool
+	// isFlushQueued is set while the connection is in the server's replyFlusher.
+	isFlushQueued atomic.Bool
 
 	// Only the reader uses these fields.
 	reader    frameReader
@@ -105,6 +107,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	}
 	if c.writer.unreservedBytes.Load() > pauseBacklogBytes {
 		c.finishBatch()
+		c.reader.leaveLoop()
 		c.writer.waitForBacklog(&c.writer.unreservedBytes, pauseBacklogBytes, c.ctx.Done())
 		if err := c.ctx.Err(); err != nil {
 			return err
@@ -194,8 +197,7 @@ func (c *serverConn) flushOutsideBatch() {
 }
 
 // waitForQuantum reports whether it has waited, and then the caller must call finishBatch.
-// That flushes the detached replies that arrived meanwhile. The log delivers all of those
-// on one goroutine, which a system call for each would overload.
+// That flushes the detached replies that arrived meanwhile.
 func (c *serverConn) waitForQuantum(expectedBytes int, hasBacklog bool) (hasWaited bool) {
 	if !hasBacklog && !c.server.scheduler.shouldYield() {
 		return false

@@ -17,10 +17,18 @@ type NonBlockingReader interface {
 	// WatchReadable calls onReadable at once and whenever data may have arrived,
 	// until that fails or the connection is closed. onReadable must call
 	// TryRead until a read is short, and must not close the connection.
-	WatchReadable(onReadable func() error) error
+	// The calls do not overlap. worker is nil if the call has a goroutine of its own.
+	WatchReadable(onReadable func(worker LoopWorker) error) error
 	// TryRead reads the bytes that have arrived, if any. A short read may hide
 	// the end of the stream until the next TryRead, unless it returns 0 bytes.
 	TryRead(buffer []byte) (int, error)
+}
+
+// LoopWorker is a goroutine that other connections wait for. After a short read, it calls
+// onReadable again if the stream has ended.
+type LoopWorker interface {
+	// Detach leaves the other connections to another goroutine. It must precede a wait or long work.
+	Detach()
 }
 
 // NonBlockingWriter is a connection that can write without waiting for its peer.

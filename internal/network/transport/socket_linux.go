@@ -38,11 +38,11 @@ func readSocket(descriptor uintptr, buffer []byte) (int, unix.Errno) {
 }
 
 // writeSocket returns the number of bytes that the socket accepted.
-func writeSocket(descriptor uintptr, data []byte) int {
+func writeSocket(descriptor uintptr, data []byte) (int, unix.Errno) {
 	byteCount, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
 		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
-		return 0
+		return 0, errno
 	}
-	return int(byteCount)
+	return int(byteCount), 0
 }

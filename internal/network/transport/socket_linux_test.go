@@ -14,23 +14,42 @@ import (
 )
 
 // openConnection returns both ends of a connection that stays open however long a reader pauses.
-func openConnection(t *testing.T, network TCP) (dialed, accepted *tcpConn) {
+func openConnection(t *testing.T, network TCP) (dialed *tcpConn, accepted net.Conn) {
 	listener, err := network.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	configureEnd := func(conn io.Closer, err error) *tcpConn {
+	configureEnd := func(end net.Conn, err error) net.Conn {
 		require.NoError(t, err)
-		t.Cleanup(func() { _ = conn.Close() })
-		end := conn.(*tcpConn)
-		require.NoError(t, unix.SetsockoptInt(int(end.descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0))
-		require.NoError(t, end.SetReadBuffer(64<<10))
+		t.Cleanup(func() { _ = end.Close() })
+		var descriptor uintptr
+		switch end := end.(type) {
+		case *tcpConn:
+			descriptor = end.descriptor
+		case *loopConn:
+			descriptor = end.descriptor
+		}
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0))
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10))
 		return end
 	}
-	return configureEnd(network.Dial(t.Context(), listener.Addr().String())), configureEnd(listener.Accept())
+	return configureEnd(network.Dial(t.Context(), listener.Addr().String())).(*tcpConn), configureEnd(listener.Accept())
+}
+
+func runInBothPollers(t *testing.T, check func(*testing.T, TCP)) {
+	t.Run("the runtime's poller", func(t *testing.T) { check(t, TCP{}) })
+	t.Run("the event loop", func(t *testing.T) { check(t, TCP{UsesEventLoop: true}) })
 }
 
 func TestBlockedWriteResumesAfterAShortRead(t *testing.T) {
-	receiver, sender := openConnection(t, TCP{})
+	runInBothPollers(t, checkWriteResumesAfterAShortRead)
+}
+
+func TestRetriedWriteKeepsItsBytesAndDeadline(t *testing.T) {
+	runInBothPollers(t, checkRetriedWriteKeepsItsBytesAndDeadline)
+}
+
+func checkWriteResumesAfterAShortRead(t *testing.T, network TCP) {
+	receiver, sender := openConnection(t, network)
 	var writeCount atomic.Int64
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -49,8 +68,8 @@ func TestBlockedWriteResumesAfterAShortRead(t *testing.T) {
 	require.Eventually(t, func() bool { return writeCount.Load() > blockedCount }, 20*time.Second, time.Millisecond)
 }
 
-func TestRetriedWriteKeepsItsBytesAndDeadline(t *testing.T) {
-	receiver, sender := openConnection(t, TCP{})
+func checkRetriedWriteKeepsItsBytesAndDeadline(t *testing.T, network TCP) {
+	receiver, sender := openConnection(t, network)
 	data := make([]byte, 32<<20)
 	for index := range data {
 		data[index] = byte(index % 251)

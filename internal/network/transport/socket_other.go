@@ -4,6 +4,7 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"syscall"
 	"time"
 )
@@ -21,7 +22,11 @@ func readSocket(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 }
 
 // writeSocket returns the number of bytes that the socket accepted.
-func writeSocket(descriptor uintptr, data []byte) int {
-	byteCount, _ := syscall.Write(int(descriptor), data)
-	return max(byteCount, 0)
+func writeSocket(descriptor uintptr, data []byte) (int, syscall.Errno) {
+	byteCount, err := syscall.Write(int(descriptor), data)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return max(byteCount, 0), errno
 }
+
+// moveToEventLoop leaves conn in the runtime's poller.
+func moveToEventLoop(conn *tcpConn) net.Conn { return conn }

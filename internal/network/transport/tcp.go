@@ -32,10 +32,12 @@ type TCP struct {
 	LimitsUnsentBytes bool
 	// AllowsSlowPeer selects slowPeerTimeout, for dialed and accepted connections.
 	AllowsSlowPeer bool
+	// UsesEventLoop serves the accepted connections on the event loop of the process, on Linux.
+	UsesEventLoop bool
 }
 
 // ClientTCP is the network of both ends of a connection between a client and a server.
-var ClientTCP = TCP{LimitsUnsentBytes: true, AllowsSlowPeer: true}
+var ClientTCP = TCP{LimitsUnsentBytes: true, AllowsSlowPeer: true, UsesEventLoop: true}
 
 func (t TCP) getUnacknowledgedTimeout() time.Duration {
 	if t.AllowsSlowPeer {
@@ -52,12 +54,12 @@ func (t TCP) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tcpListener{listener, t.getUnacknowledgedTimeout()}, nil
+	return tcpListener{listener, t}, nil
 }
 
 type tcpListener struct {
 	net.Listener
-	unacknowledgedTimeout time.Duration
+	network TCP
 }
 
 func (l tcpListener) Accept() (net.Conn, error) {
@@ -65,7 +67,11 @@ func (l tcpListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTCPConn(conn.(*net.TCPConn), l.unacknowledgedTimeout, false)
+	conn, err = newTCPConn(conn.(*net.TCPConn), l.network.getUnacknowledgedTimeout(), false)
+	if err == nil && l.network.UsesEventLoop {
+		return moveToEventLoop(conn.(*tcpConn)), nil
+	}
+	return conn, err
 }
 
 // tcpConn makes its non-blocking system calls itself. The path through RawConn has four more
@@ -144,18 +150,20 @@ func (c *tcpConn) SetDeadline(deadline time.Time) error {
 
 // WatchReadable implements NonBlockingReader. It stays inside one RawConn.Read,
 // because each call of that discards a readiness event that is pending.
-func (c *tcpConn) WatchReadable(onReadable func() error) (err error) {
+func (c *tcpConn) WatchReadable(onReadable func(LoopWorker) error) (err error) {
 	watchErr := c.raw.Read(func(uintptr) bool {
-		err = onReadable()
+		err = onReadable(nil)
 		return err != nil
 	})
 	return cmp.Or(err, watchErr)
 }
 
 // TryRead implements NonBlockingReader.
-func (c *tcpConn) TryRead(buffer []byte) (int, error) {
+func (c *tcpConn) TryRead(buffer []byte) (int, error) { return tryReadSocket(c.descriptor, buffer) }
+
+func tryReadSocket(descriptor uintptr, buffer []byte) (int, error) {
 	for {
-		switch byteCount, errno := readSocket(c.descriptor, buffer); {
+		switch byteCount, errno := readSocket(descriptor, buffer); {
 		case errno == 0 && byteCount == 0:
 			return 0, io.EOF
 		case errno == 0:
@@ -173,7 +181,7 @@ func (c *tcpConn) TryWrite(data []byte) (byteCount int, done bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed {
-		byteCount = writeSocket(c.descriptor, data) // The following Write reports a failure.
+		byteCount, _ = writeSocket(c.descriptor, data) // The following Write reports a failure.
 	}
 	return byteCount, byteCount == len(data)
 }

@@ -12,7 +12,7 @@ var errWouldBlock error = syscall.EAGAIN
 type nonBlockingTLSConn struct{ *tlsConn }
 
 // WatchReadable implements NonBlockingReader.
-func (c nonBlockingTLSConn) WatchReadable(onReadable func() error) error {
+func (c nonBlockingTLSConn) WatchReadable(onReadable func(LoopWorker) error) error {
 	if err := c.ensureHandshake(); err != nil {
 		return err
 	}
