@@ -58,6 +58,8 @@ var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
 type batchWrite struct {
 	region              *ownedRegion
 	isLogged, isSkipped bool
+	// deferredOutcome is that of region.RowWrite, until it has set isLogged.
+	deferredOutcome <-chan bool
 	// windowBytes is what the last write of a group holds of the bulkWindow until it is done.
 	windowBytes int64
 	// result and err are valid once the batch has no pending write.
@@ -187,7 +189,7 @@ func (b *mutationBatch) submitGroup() {
 		}
 	}
 	for index := range group.size {
-		group.writes[index].isLogged = group.rowWrites[index].IsLogged
+		group.writes[index].isLogged, group.writes[index].deferredOutcome = group.rowWrites[index].IsLogged, group.rowWrites[index].DeferredOutcome
 		group.writes[index], group.rowWrites[index] = nil, region.RowWrite{}
 	}
 	group.size, group.windowBytes = 0, 0
@@ -207,11 +209,10 @@ func (b *mutationBatch) acquireWindow(byteCount int64) bool {
 // waitUntilLogged reports false if w may never reach the log.
 func (b *mutationBatch) waitUntilLogged(w *batchWrite) bool {
 	b.submitGroup()
-	if w.isLogged || w.isSkipped {
-		return w.isLogged
+	if w.deferredOutcome != nil {
+		w.isLogged, w.deferredOutcome = <-w.deferredOutcome, nil
 	}
-	b.pending.Wait()
-	return w.err == nil
+	return w.isLogged
 }
 
 func (w *batchWrite) appendOutcome(reply []byte) []byte {

@@ -51,6 +51,21 @@ func TestRepeatedRowSharesLogSyncs(t *testing.T) {
 	})
 }
 
+// Each append is deferred, because its row is too large for a read under the region's mutex.
+func TestRepeatedLargeRowSharesLogSyncs(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		large := newPut("a", "")
+		for index := range 30_000 {
+			large.Set(family, fmt.Sprint("column", index), []byte("12345678"))
+		}
+		f.mutateRow(large)
+		f.Fabric.SetDelay(time.Millisecond, time.Millisecond)
+		start := time.Now()
+		f.requireOrderedAppends("a", 200, 0)
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+	})
+}
+
 func TestRepeatedRowKeepsOrderWhenWritesAreRefused(t *testing.T) {
 	options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 2 << 20 }}
 	runCluster(t, options, func(t *testing.T, f *fixture) {

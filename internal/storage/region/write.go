@@ -35,6 +35,8 @@ type write struct {
 	readExpiryTime int64
 	// memory is what a deferred write holds from its resolution to its reply.
 	memory *admission.Reservation
+	// deferredOutcome is that of RowWrite. A deferred write and its original share it.
+	deferredOutcome chan bool
 	// delta is nil, or the effect of mutation; see prebuildDelta.
 	delta     *row.Delta
 	scratch   *writeScratch
@@ -71,8 +73,10 @@ type RowWrite struct {
 	// HasSequentialID is set if it also follows the previous one; see row.RequestID.IsSuccessorOf.
 	HasGeneratedID, HasSequentialID bool
 	// MutateGroup sets IsLogged if the mutation is in the log, so that no later write
-	// to the region survives without it. Otherwise it was refused, or may still be.
+	// to the region survives without it. Otherwise it was refused, or it is deferred.
 	IsLogged bool
+	// DeferredOutcome is nil unless the mutation is deferred. It then receives the final IsLogged, once.
+	DeferredOutcome <-chan bool
 }
 
 // MutateGroup is Mutate for each of at most MaxGroupSize writes. It takes the mutex
@@ -85,7 +89,7 @@ func (r *Region) MutateGroup(group []RowWrite) {
 	}
 	r.submitWrites(writes[:len(group)])
 	for index := range group {
-		group[index].IsLogged = writes[index].reply.done != nil
+		group[index].IsLogged, group[index].DeferredOutcome = writes[index].reply.done != nil, writes[index].deferredOutcome
 	}
 }
 

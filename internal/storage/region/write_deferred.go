@@ -43,6 +43,8 @@ func (r *Region) deferWrite(original *write) error {
 			return err
 		}
 	}
+	copied.deferredOutcome = make(chan bool, 1)
+	original.deferredOutcome = copied.deferredOutcome
 	r.deferred, r.deferredBytes = append(r.deferred, copied), r.deferredBytes+copied.sizeBytes
 	if len(r.deferred) == 1 {
 		r.engine.workers.Go(r.executeDeferredWrites)
@@ -76,6 +78,7 @@ func (r *Region) executeDeferredWrites() {
 		r.recordOutcome(next, reply, err)
 		next.mutation, next.resolution = nil, nil
 		r.mutex.Unlock()
+		next.deferredOutcome <- next.reply.done != nil
 		next.sendImmediateReply()
 	}
 }
