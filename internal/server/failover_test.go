@@ -305,6 +305,6 @@ func TestTakeoverRaisesTheProcessorCountBriefly(t *testing.T) {
 		owner := f.Servers[f.findOwner("a")]
 		require.Equal(t, 8, owner.GetMinProcessorCount())
 		time.Sleep(2 * time.Second)
-		require.Equal(t, 2, owner.GetMinProcessorCount())
+		require.Equal(t, 4, owner.GetMinProcessorCount())
 	})
 }

@@ -203,8 +203,8 @@ func (s *Server) CheckHealth() error {
 
 // GetMinProcessorCount returns the least GOMAXPROCS that the server needs now.
 func (s *Server) GetMinProcessorCount() int {
-	// One processor of idleCount polls the network while a limiter is full.
-	const idleCount, busyCount = 2, 8
+	// Of idleCount, the event loop holds one processor, and another polls the network while a limiter is full.
+	const idleCount, busyCount = 4, 8
 	if s.burstCount.Load() > 0 {
 		return busyCount
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,15 @@ var updateRequests = make(chan struct{}, 1)
 // RequestUpdate makes FollowLoad apply a higher minimum now, and not at its next sample.
 func RequestUpdate() { syncutil.SendSignal(updateRequests) }
 
+var hasShortage atomic.Bool
+
+// ReportShortage counts as a scheduling delay. It is for work that waits for a processor without a goroutine.
+func ReportShortage() {
+	if !hasShortage.Load() {
+		hasShortage.Store(true)
+	}
+}
+
 // FollowLoad adjusts GOMAXPROCS until ctx ends, between getMinCount and the
 // runtime's default. It returns at once if the environment sets GOMAXPROCS. A
 // backlog at any Limiter doubles the count, and a garbage collection raises it while it runs.
@@ -57,10 +67,12 @@ func FollowLoad(ctx context.Context, getMinCount func() int) {
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
 		sampledAt, cpuTime = time.Now(), GetCPUTime()
 		policy.setMinCount(getMinCount())
+		isDelayed := delays.takeDelayedFraction() > maxDelayedFraction
+		isDelayed = hasShortage.Swap(false) || isDelayed
 		policy.addSample(sample{
 			duration:   max(sampledAt.Sub(previousSampledAt), sampleInterval),
 			cpuTime:    cpuTime - previousCPUTime,
-			isDelayed:  delays.takeDelayedFraction() > maxDelayedFraction,
+			isDelayed:  isDelayed,
 			hasBacklog: backloggedLimiterCount.Load() > 0,
 		})
 		CollectIfDue(policy.maxCount)

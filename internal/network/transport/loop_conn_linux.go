@@ -86,7 +86,7 @@ func moveToEventLoop(conn *tcpConn) net.Conn {
 	moved := &loopConn{descriptor: uintptr(descriptor), loop: loop, localAddress: conn.LocalAddr(), remoteAddress: conn.RemoteAddr()}
 	moved.readSide.signals, moved.writeSide.signals = make(chan struct{}, 1), make(chan struct{}, 1)
 	loop.setConnection(moved.descriptor, moved)
-	if loop.addDescriptor(descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP) != nil {
+	if loop.poller.addDescriptor(descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP) != nil {
 		_ = moved.Close()
 		return conn
 	}
@@ -216,8 +216,7 @@ func (c *loopConn) Close() error {
 	defer c.readMutex.Unlock()
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	// A child process between its fork and its exec would keep the socket in the epoll instance.
-	_ = unix.EpollCtl(int(c.loop.poller.Number), unix.EPOLL_CTL_DEL, int(c.descriptor), nil)
+	c.loop.poller.removeDescriptor(int(c.descriptor))
 	return os.NewSyscallError("close", unix.Close(int(c.descriptor)))
 }
 

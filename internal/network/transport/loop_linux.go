@@ -1,27 +1,26 @@
 package transport
 
 import (
-	"errors"
-	"os"
 	"runtime"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 )
 
 const (
-	maxEventCount = 256
+	// With minHoldProcessorCount processors, the waiter keeps one, so that requests bypass the runtime's scheduler.
+	minHoldProcessorCount = 3
 	// The loop has one worker for each connectionsPerWorker ready connections, and one more
 	// whenever a connection has been ready for maxReadyDuration.
 	connectionsPerWorker = 16
-	maxReadyDuration     = 400 * time.Microsecond
-	// A worker ends after a time slice, so that the runtime polls the other sockets of the process. The
-	// next slice is as long as the waiter was then parked, within these bounds, so neither side starves.
-	minSliceDuration, maxSliceDuration = 500 * time.Microsecond, 10 * time.Millisecond
+	maxReadyDuration     = 200 * time.Microsecond
+	// While the workers leave few processors, each yields after a time slice, so that the runtime polls the other
+	// sockets. The next slice is as long as the waiter was then parked, within these bounds, so neither side starves.
+	minSliceDuration, maxSliceDuration = time.Millisecond, 10 * time.Millisecond
 	// The workers are stalled if none has begun a callback for between half of stallTimeout and all of it.
 	stallTimeout = 2 * time.Millisecond
 	// endEvents remain set until a read has reported the end of the stream.
@@ -31,13 +30,10 @@ const (
 // eventLoop runs the callbacks of many connections on few goroutines, in the order of their
 // events. A request then costs no goroutine switch, and rarely wakes a thread; see journal/event-loops.md.
 //
-// At any time, a worker runs or the one waiter is parked in the runtime's poller, which watches
-// the loop's epoll descriptor. No system call of the loop blocks.
+// At any time, a worker runs or one goroutine, the waiter, waits for events.
 type eventLoop struct {
-	poller *wakeup.Descriptor
-	// resumeSignal is an eventfd in poller, which resumes the waiter.
-	resumeSignal int
-	watchdog     wakeup.Timer
+	poller   *loopPoller
+	watchdog wakeup.Timer
 
 	mutex sync.Mutex
 	conns []*loopConn // by descriptor
@@ -46,7 +42,7 @@ type eventLoop struct {
 	readyCount  int
 	// workerCount excludes the waiter, and the workers that have detached or stalled.
 	workerCount int
-	waiter      *loopWorker
+	hasWaiter   bool
 	// While stalledCount workers are blocked in a callback, each callback gets a goroutine, because it
 	// may need the same mutex. Those workers belong to an earlier generation.
 	stalledCount, generation int
@@ -74,30 +70,17 @@ func getProcessLoop() (_ *eventLoop, err error) {
 	return processLoop.loop, err
 }
 
-func startEventLoop() (_ *eventLoop, err error) {
-	l := &eventLoop{}
-	if l.poller, err = wakeup.OpenEpoll(func(uintptr) bool { return l.waiter.tryResume() }); err != nil {
+func startEventLoop() (*eventLoop, error) {
+	poller, err := openLoopPoller()
+	if err != nil {
 		return nil, err
 	}
-	if l.resumeSignal, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
-		l.poller.Close()
-		return nil, os.NewSyscallError("eventfd", err)
-	}
-	if err := l.addDescriptor(l.resumeSignal, unix.EPOLLIN); err != nil {
-		l.poller.Close()
-		return nil, errors.Join(err, unix.Close(l.resumeSignal))
-	}
-	l.watchdog = wakeup.Poller.NewTimer()
+	l := &eventLoop{poller: poller, watchdog: wakeup.Poller.NewTimer()}
 	go l.runWatchdog()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.startWorker()
 	return l, nil
-}
-
-func (l *eventLoop) addDescriptor(descriptor int, events uint32) error {
-	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(int(l.poller.Number), unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
 // setConnection routes the events of descriptor to conn, which may be nil. An event of an
@@ -113,8 +96,8 @@ func (l *eventLoop) setConnection(descriptor uintptr, conn *loopConn) {
 
 // The methods of eventLoop below require its mutex, except runWatchdog and runCallbackAlone.
 
-func (l *eventLoop) dispatchEvents(events []unix.EpollEvent, now time.Duration) {
-	for _, event := range events {
+func (l *eventLoop) dispatchEvents(buffer *eventBuffer, now time.Duration) {
+	for _, event := range buffer.events[:buffer.count] {
 		if int(event.Fd) >= len(l.conns) || l.conns[event.Fd] == nil {
 			continue
 		}
@@ -165,9 +148,14 @@ func (l *eventLoop) startWorker() {
 	go (&loopWorker{loop: l, generation: l.generation}).runWorker()
 }
 
+func (l *eventLoop) leavesManyProcessors() bool {
+	processorCount := runtime.GOMAXPROCS(0)
+	return processorCount >= minHoldProcessorCount && 2*l.workerCount <= processorCount
+}
+
 // ensureWorker follows a change that may leave the ready connections, or later events, without a worker.
 func (l *eventLoop) ensureWorker() {
-	if l.workerCount == 0 && (l.waiter == nil || l.first != nil) {
+	if l.workerCount == 0 && (!l.hasWaiter || l.first != nil) {
 		l.startWorker()
 	}
 }
@@ -200,10 +188,7 @@ type loopWorker struct {
 	loop       *eventLoop
 	generation int
 	isDetached bool
-	// These two belong to the waiter.
-	isYielding, hasParked bool
-	eventCount            int
-	events                [maxEventCount]unix.EpollEvent
+	buffer     eventBuffer
 }
 
 // Detach implements LoopWorker.
@@ -233,25 +218,27 @@ func (w *loopWorker) runWorker() {
 	now := getLoopTime()
 	for sliceEndTime, isIdle := now+minSliceDuration, false; !isIdle && !w.isDetached && w.generation == l.generation; {
 		switch isSliceOver := now >= sliceEndTime; {
+		case isSliceOver && l.leavesManyProcessors():
+			sliceEndTime = now + minSliceDuration
 		case l.first != nil && !isSliceOver:
 			now = w.serveConnection(now)
-		case l.waiter == nil:
-			hasParked, waitStartTime := w.waitForEvents(isSliceOver), now
-			if now = getLoopTime(); hasParked {
-				sliceEndTime = now + min(max(now-waitStartTime, minSliceDuration), maxSliceDuration)
+		case !l.hasWaiter:
+			parkedDuration := w.waitForEvents(isSliceOver)
+			if now = getLoopTime(); parkedDuration > 0 || isSliceOver {
+				sliceEndTime = now + min(max(parkedDuration, minSliceDuration), maxSliceDuration)
 			}
-			l.dispatchEvents(w.events[:w.eventCount], now)
+			l.dispatchEvents(&w.buffer, now)
 		case isSliceOver:
 			w.leaveLoop()
-			l.resumeWaiter()
+			l.poller.resumeWaiter()
 			return
 		default:
 			l.mutex.Unlock()
-			w.pollEvents()
+			l.poller.pollEvents(&w.buffer, 0)
 			now = getLoopTime()
 			l.mutex.Lock()
-			l.dispatchEvents(w.events[:w.eventCount], now)
-			isIdle = w.eventCount < maxEventCount && l.first == nil
+			l.dispatchEvents(&w.buffer, now)
+			isIdle = w.buffer.count < maxEventCount && l.first == nil
 		}
 	}
 	if !w.isDetached {
@@ -269,8 +256,12 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 		return getLoopTime()
 	}
 	isBehind := l.first != nil && now-max(conn.readyTime, l.workerStartTime) > maxReadyDuration
-	if (isBehind || l.readyCount > min(connectionsPerWorker*l.workerCount, maxEventCount/2)) && l.workerCount < runtime.GOMAXPROCS(0) {
+	switch {
+	case !isBehind && l.readyCount <= min(connectionsPerWorker*l.workerCount, maxEventCount/2):
+	case l.workerCount < runtime.GOMAXPROCS(0):
 		l.startWorker()
+	default:
+		processors.ReportShortage()
 	}
 	if now-l.watchdogResetTime > stallTimeout/2 {
 		l.watchdogResetTime = now
@@ -284,39 +275,15 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	return now
 }
 
-// waitForEvents requires the mutex, which it releases while w is the waiter. With
-// isYielding, it returns as soon as the runtime has polled the network.
-func (w *loopWorker) waitForEvents(isYielding bool) (hasParked bool) {
+// waitForEvents requires the mutex, which it releases while w is the waiter.
+func (w *loopWorker) waitForEvents(isYielding bool) (parkedDuration time.Duration) {
 	l := w.loop
 	w.leaveLoop()
-	l.waiter, w.isYielding, w.hasParked = w, isYielding, false
+	l.hasWaiter = true
 	l.mutex.Unlock()
-	l.poller.Wait()
+	parkedDuration = l.poller.waitForEvents(&w.buffer, runtime.GOMAXPROCS(0) >= minHoldProcessorCount, isYielding)
 	l.mutex.Lock()
-	l.waiter, w.generation = nil, l.generation
+	l.hasWaiter, w.generation = false, l.generation
 	l.workerCount++
-	return w.hasParked
+	return parkedDuration
 }
-
-// tryResume is evaluated by the waiter before it parks, and after each event.
-func (w *loopWorker) tryResume() bool {
-	if w.isYielding {
-		w.isYielding = false
-		w.loop.resumeWaiter()
-	} else if w.pollEvents(); w.eventCount > 0 {
-		return true
-	}
-	w.hasParked = true
-	return false
-}
-
-func (w *loopWorker) pollEvents() {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, w.loop.poller.Number, uintptr(unsafe.Pointer(&w.events[0])), maxEventCount, 0, 0, 0)
-	if errno != 0 { // Without a timeout, no signal interrupts it.
-		panic(os.NewSyscallError("epoll_pwait", errno))
-	}
-	w.eventCount = int(count)
-}
-
-// resumeWaiter causes an event without a connection. It does not require the mutex.
-func (l *eventLoop) resumeWaiter() { wakeup.IncrementCounter(uintptr(l.resumeSignal)) }

@@ -80,7 +80,7 @@ func TestLoopLosesNoEventAndOverlapsNoCallbacks(t *testing.T) {
 	require.Eventually(t, func() bool {
 		loop.mutex.Lock()
 		defer loop.mutex.Unlock()
-		return loop.waiter != nil && loop.workerCount == 0 && loop.stalledCount == 0 && loop.readyCount == 0
+		return loop.hasWaiter && loop.workerCount == 0 && loop.stalledCount == 0 && loop.readyCount == 0
 	}, loopTestTimeout, time.Millisecond)
 }
 
