@@ -93,6 +93,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Control messages use frames, not gRPC](control-over-frames.md)
 - [Rows belong to the caller](row-ownership.md)
 - [The cost of one unbatched request](rpc-read-path.md)
+- [An event loop for client connections](event-loops.md)
 - [How many processors a node uses](processor-share.md)
 - [The CPU time of an idle node](idle-cost.md)
 - [Overload](overload.md)
