@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,14 +18,15 @@ import (
 func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence bool, fenced, confirmed <-chan struct{}) {
 	// After the fence, the mirror has the final regions and manifests. Without any, no absent replica is awaited.
 	isNeeded := func() bool { return waitForClose(ctx, fenced) && r.hasRegions() }
-	waitForPlan := sync.OnceFunc(func() {
+	planned := make(chan struct{})
+	go func() {
+		defer close(planned)
 		if isNeeded() {
 			r.planRegions(ctx)
 		}
-	})
-	r.recovery.tasks.goroutines.Go(waitForPlan)
+	}()
 	commitFinal := func(state *pb.LogState, txn *metastore.Txn) bool {
-		waitForPlan()
+		<-planned
 		return r.commitTakeover(ctx, confirmed, state, txn)
 	}
 	isLogRecovered := maySealDuringFence && wal.RecoverDuringFence(ctx, r.recovery.logs, r.incarnation, fenced, commitFinal)
@@ -35,7 +35,7 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 		err = wal.RecoverAndCommit(ctx, r.recovery.logs, r.incarnation, commitFinal)
 		isLogRecovered = err == nil
 	}
-	waitForPlan()
+	<-planned
 	if r.progress.isLogRecovered = isLogRecovered; err != nil {
 		// The wait may outlast these choices and replies.
 		r.plan, r.progress.addedLoads, r.probes = planning.RecoveryPlan{}, nil, newOwnerProbes(r.recovery.tasks, r.recovery.caller)
