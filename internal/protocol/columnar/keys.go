@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/bits"
-	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -185,96 +184,6 @@ func (k *Keys) DecodeSuffixes(start int, output []int64) {
 	for index, tick := range output {
 		output[index] = int64(k.origin) + int64(k.unit)*tick
 	}
-}
-
-// comparePart orders part and the same length of key. If they are equal, it returns the rest of key.
-func comparePart(part, key []byte) (order int, rest []byte) {
-	length := min(len(part), len(key))
-	return bytes.Compare(part, key[:length]), key[length:]
-}
-
-// comparePrefix is comparePart for a run's prefix and a key, both without sharedPrefix.
-func (k *Keys) comparePrefix(runIndex int, key []byte) (order int, rest []byte) {
-	var scratch [maxNumberBytes]byte
-	if !k.middles.isEmpty() {
-		order, key = comparePart(k.middles.getValue(scratch[:], k.data, runIndex), key)
-	}
-	if order != 0 || k.tails.isEmpty() {
-		return order, key
-	}
-	return comparePart(k.tails.getValue(scratch[:], k.data, runIndex), key)
-}
-
-// searchedSuffix is the end of a searched key, and its number in a format.
-type searchedSuffix struct {
-	text    []byte
-	format  SuffixFormat
-	number  uint64
-	isValid bool
-}
-
-// parseText keeps the number of the previous call if it can. Each text is an end of the same key.
-func (s *searchedSuffix) parseText(format SuffixFormat, text []byte) {
-	if format != s.format || len(text) != len(s.text) {
-		s.text, s.format = text, format
-		s.number, s.isValid = format.parseSuffix(text)
-	}
-}
-
-// isBelow reports whether the text is below the suffix for number.
-func (s *searchedSuffix) isBelow(number uint64) bool {
-	if s.isValid {
-		return s.format != NoSuffix && s.number < number
-	}
-	var scratch [maxNumberBytes]byte
-	return bytes.Compare(s.text, s.format.AppendSuffix(scratch[:0], number)) < 0
-}
-
-// Search returns the index of the first key at or above key, or the count, and whether that is key.
-func (k *Keys) Search(key []byte) (index int, isFound bool) {
-	order, key := comparePart(k.sharedPrefix, key)
-	if order > 0 {
-		return 0, false
-	}
-	if order < 0 {
-		return k.count, false
-	}
-	// This finds the last run that does not start above key, or the first run.
-	low, high, suffix := 0, k.runCount-1, searchedSuffix{isValid: true}
-	for low < high {
-		middle := (low + high + 1) / 2
-		order, rest := k.comparePrefix(middle, key)
-		if order == 0 {
-			suffix.parseText(k.getFormat(middle), rest)
-		}
-		if order < 0 || order == 0 && !suffix.isBelow(k.origin+k.unit*k.getFirstTick(middle, k.getRunStart(middle))) {
-			low = middle
-		} else {
-			high = middle - 1
-		}
-	}
-	run := k.GetRun(low)
-	order, rest := k.comparePrefix(low, key)
-	switch {
-	case order > 0:
-		return run.Start, false
-	case order < 0:
-		return run.End, false
-	}
-	suffix.parseText(run.Format, rest)
-	return run.searchSuffix(&suffix)
-}
-
-func (r *Run) searchSuffix(suffix *searchedSuffix) (index int, isFound bool) {
-	number := suffix.number
-	switch {
-	case !suffix.isValid:
-		return r.Start + sort.Search(r.End-r.Start, func(distance int) bool { return suffix.isBelow(r.GetSuffix(r.Start + distance)) }), false
-	case r.Format == NoSuffix || number <= r.First:
-		return r.Start, r.Start < r.End && (r.Format == NoSuffix || number == r.First)
-	}
-	index = r.Start + int(min((number-r.First-1)/max(r.Step, 1)+1, uint64(r.End-r.Start)))
-	return index, index < r.End && r.GetSuffix(index) == number
 }
 
 // Validate checks, in a time that follows the number of runs, that the keys are valid and ascend.

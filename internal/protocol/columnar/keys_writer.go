@@ -32,6 +32,9 @@ func (w *KeyWriter) GetCount() int {
 // GetRunCount returns the number of runs. It must not exceed MaxRunCount at Finish.
 func (w *KeyWriter) GetRunCount() int { return len(w.runs) }
 
+// GetSeriesCount returns the number of changes of the prefix, plus one.
+func (w *KeyWriter) GetSeriesCount() int { return w.seriesCount }
+
 // Reset discards the keys.
 func (w *KeyWriter) Reset() {
 	w.runs, w.prefixes, w.content, w.seriesCount = w.runs[:0], w.prefixes[:0], w.content[:0], 0

@@ -57,8 +57,20 @@ func Compact(ctx context.Context, inputs, older []Source, retention Retention, o
 		if rowCount%cancelCheckInterval == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if hasRow, err := merger.advanceRow(); !hasRow || err != nil {
+		if hasRow, err := merger.startRow(); !hasRow || err != nil {
 			return err
+		}
+		isCopied, err := compaction.copyBlock(&merger)
+		if isCopied && err == nil {
+			err = ctx.Err()
+		} else if err == nil {
+			err = merger.collectDeltas()
+		}
+		if err != nil {
+			return err
+		}
+		if isCopied {
+			continue
 		}
 		if len(merger.deltas) == 0 {
 			compaction.skipRow()
@@ -79,6 +91,7 @@ type compaction struct {
 	lookup   Request
 	combiner Combiner
 	deltas   []row.Delta
+	lastKey  []byte
 	// hasLookupFailed ends the use of the older sources. They only make the output
 	// cheaper to read, so an unreadable one must not fail a flush.
 	hasLookupFailed bool

@@ -98,11 +98,16 @@ func measureReads(b *testing.B, prefix string, sources []merge.Source, deltas []
 }
 
 func measureCompaction(b *testing.B, sources []merge.Source, version int) {
+	measureMerge(b, "compact", sources, version, func(writer *sstable.Writer) merge.Output { return writer })
+	measureMerge(b, "copy", sources, version, func(writer *sstable.Writer) merge.Output { return &sstabletest.CopyingOutput{Writer: writer} })
+}
+
+func measureMerge(b *testing.B, name string, sources []merge.Source, version int, wrapWriter func(*sstable.Writer) merge.Output) {
 	var output sstabletest.File
-	measureRows(b, "compact", func(*row.PageBuilder) (int, error) {
+	measureRows(b, name, func(*row.PageBuilder) (int, error) {
 		output.Reset()
 		writer := newVersionWriter(&output, version)
-		if err := merge.Compact(b.Context(), sources, nil, shapeRetention, writer); err != nil {
+		if err := merge.Compact(b.Context(), sources, nil, shapeRetention, wrapWriter(writer)); err != nil {
 			return 0, err
 		}
 		properties, err := writer.Finish()
@@ -140,27 +145,37 @@ func BenchmarkFile(b *testing.B) {
 	}
 }
 
-// BenchmarkBacklog reads 32 unmerged flushes, each with a few consecutive readings of most meters.
+// BenchmarkBacklog reads 32 unmerged flushes of one day. Each has a few consecutive readings of most
+// meters or, with uploads, the whole day of some meters. Large ones have no Bloom filter.
 func BenchmarkBacklog(b *testing.B) {
 	const fileCount, readingCount = 32, 96
-	deltas := rowsets.Generate("one-day", 4000*readingCount)
-	flushes, random := make([][]row.Delta, fileCount), rand.New(rand.NewPCG(1, 1))
-	for index, delta := range deltas {
-		fileIndex := min((index%readingCount+random.IntN(3))*fileCount/readingCount, fileCount-1)
-		flushes[fileIndex] = append(flushes[fileIndex], delta)
-	}
-	for version := 3; version <= 4; version++ {
-		for _, cacheBytes := range []int64{1 << 30, 64 << 20} {
-			b.Run(fmt.Sprintf("cache-%dMiB/v%d", cacheBytes>>20, version), func(b *testing.B) {
-				blocks, sources := blockcache.New(cacheBytes), []merge.Source(nil)
-				for _, flushed := range slices.Backward(flushes) {
-					file := new(sstabletest.File)
-					writeDeltas(b, newVersionWriter(file, version), flushed)
-					sources = append(sources, openWarmFile(b, file, blocks))
+	for _, backlog := range []struct {
+		name       string
+		meterCount int
+	}{{"readings", 4000}, {"uploads", 4000}, {"large-uploads", 48_000}} {
+		b.Run(backlog.name, func(b *testing.B) {
+			deltas := rowsets.Generate("one-day", backlog.meterCount*readingCount)
+			flushes, random, fileIndex := make([][]row.Delta, fileCount), rand.New(rand.NewPCG(1, 1)), 0
+			for index, delta := range deltas {
+				if backlog.name == "readings" {
+					fileIndex = min((index%readingCount+random.IntN(3))*fileCount/readingCount, fileCount-1)
+				} else if index%readingCount == 0 {
+					fileIndex = random.IntN(fileCount)
 				}
-				measureCompaction(b, sources, version)
-				measureReads(b, "", sources, deltas)
-			})
-		}
+				flushes[fileIndex] = append(flushes[fileIndex], delta)
+			}
+			for version := 3; version <= 4; version++ {
+				b.Run(fmt.Sprint("v", version), func(b *testing.B) {
+					blocks, sources := blockcache.New(1<<30), []merge.Source(nil)
+					for _, flushed := range slices.Backward(flushes) {
+						file := new(sstabletest.File)
+						writeDeltas(b, newVersionWriter(file, version), flushed)
+						sources = append(sources, openWarmFile(b, file, blocks))
+					}
+					measureCompaction(b, sources, version)
+					measureReads(b, "", sources, deltas)
+				})
+			}
+		})
 	}
 }

@@ -22,6 +22,8 @@ type columnarWriter struct {
 	columnar.Writer
 	// pendingRowBlockCount row blocks come before the next columnar one.
 	pendingRowBlockCount int
+	// earlyEndCount is zero, or the row count at which the current block ends.
+	earlyEndCount int
 	// expansion is the size of the previous block's deltas, for each of its bytes.
 	expansion float64
 	// rowCost is what row blocks stored for each byte of the deltas, sampleAge blocks ago.
@@ -40,7 +42,7 @@ const minExpansion = 2
 func (w *Writer) isColumnarBlockFull(nextKey []byte) bool {
 	c := &w.columns
 	limitBytes := min(int(max(c.expansion, minExpansion)*float64(w.blockBytes)), maxColumnarDeltaBytes)
-	return c.GetRowCount() == columnar.MaxRowCount || c.GetDeltaBytes() >= limitBytes ||
+	return c.GetRowCount() == cmp.Or(c.earlyEndCount, columnar.MaxRowCount) || c.GetDeltaBytes() >= limitBytes ||
 		2*c.GetDeltaBytes() >= limitBytes && c.EndsLongSeries(nextKey)
 }
 
@@ -51,7 +53,7 @@ func (w *Writer) finishColumnarBlock() {
 		return
 	}
 	hasRegularKeys := c.HasRegularKeys()
-	c.encoded = c.Finish(c.encoded[:0])
+	c.encoded, c.earlyEndCount = c.Finish(c.encoded[:0]), 0
 	if err := c.block.Reset(c.encoded); err != nil {
 		w.err = cmp.Or(w.err, err)
 		return
@@ -130,39 +132,26 @@ func (w *Writer) writeColumnarBlock(block *columnar.Block) {
 	w.indexDataBlock(w.writeEncodedBlock(block.GetEncoding(), func(payload []byte) ([]byte, byte) { return payload, codecColumnar }), true)
 }
 
-// CopyBlock is Add for every row of block, which is from a sorted file. It copies the encoding, unless
-// that would leave a small block.
-func (w *Writer) CopyBlock(block *columnar.Block) error {
+// AddBlock is Add for every row of block, which is from a sorted file, and copies the encoding. If that
+// would leave a small block, it adds nothing and reports false.
+func (w *Writer) AddBlock(block *columnar.Block) (isAdded bool, _ error) {
 	c, count := &w.columns, block.GetCount()
 	if isSmall := 4*len(block.GetEncoding()) < w.blockBytes && 4*count < columnar.MaxRowCount; isSmall || w.isVersion3 {
-		w.addRows(block, 0, count)
-		return w.err
+		return false, nil
 	}
-	if c.GetRowCount() > 0 && 2*c.GetDeltaBytes() < block.DeltaBytes {
+	if c.GetRowCount() > 0 && 4*c.GetRowCount() < count {
 		// The few collected rows and those of block make two blocks, after which copies resume.
-		w.addRows(block, 0, count/2)
-		w.finishColumnarBlock()
-		w.addRows(block, count/2, count)
-		w.finishColumnarBlock()
-		return w.err
+		c.earlyEndCount = (c.GetRowCount() + count) / 2
+		return false, nil
 	}
 	c.decoded = block.AppendKey(c.decoded[:0], 0)
 	if err := w.checkKey(c.decoded); err != nil {
-		return err
+		return false, err
 	}
 	w.finishColumnarBlock()
 	w.finishRowBlock()
 	w.writeColumnarBlock(block)
 	w.lastKey = append(w.lastKey[:0], w.metadata.LastKey...)
 	c.pendingRowBlockCount, c.expansion = 0, float64(block.DeltaBytes)/float64(len(block.GetEncoding()))
-	return w.err
-}
-
-func (w *Writer) addRows(block *columnar.Block, start, end int) {
-	var buffer []byte
-	var delta row.Delta
-	for index := start; index < end && w.err == nil; index++ {
-		buffer = block.DecodeDelta(buffer[:0], index, &delta)
-		_ = w.Add(&delta) // The error persists.
-	}
+	return true, w.err
 }

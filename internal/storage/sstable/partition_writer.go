@@ -21,8 +21,9 @@ var minKeysPerRun = invariants.DrawThreshold("short key runs", 6, 0)
 const (
 	// filterCostBytes is the size of a row that takes as long to write as one key to add to a filter.
 	filterCostBytes = 32
-	// A file whose runs have minKeysPerLongRun keys on average has a Bloom filter only up to maxRunBloomKeyCount keys.
-	minKeysPerLongRun, maxRunBloomKeyCount = 32, 16 << 10
+	// A file whose series have minLongSeriesLength keys on average is no flush of many series. It has a
+	// Bloom filter only up to maxLongSeriesBloomKeyCount keys.
+	minLongSeriesLength, maxLongSeriesBloomKeyCount = 512, 4 << 10
 	// A partition of runs ends at one of these. Another block's keys keep its count within 16 bits.
 	maxPartitionRunCount, maxRunPartitionKeyCount = 256, 60 << 10
 )
@@ -38,8 +39,8 @@ type partitionWriter struct {
 	hasRuns     bool
 	hasRowBlock bool
 	finished    []finishedPartition
-	// totalRunCount counts the runs of finished, and each key outside runs as one.
-	totalRunCount uint64
+	// seriesCount counts the series of finished, and each key outside runs as one.
+	seriesCount uint64
 	// filteredCount is the number of finished partitions that need no further filter.
 	filteredCount int
 	// memoryBytes is the size of finished.
@@ -132,12 +133,12 @@ func (w *Writer) replaceRuns(runs []byte) {
 func (w *Writer) finishPartition() {
 	p := &w.index
 	var runs []byte
-	keyCount, runCount := p.runs.GetCount(), p.runs.GetRunCount()
+	keyCount, seriesCount := p.runs.GetCount(), p.runs.GetSeriesCount()
 	if p.hasRuns {
 		// Long prefixes can make runs larger than the smallest filter.
 		if runs = p.runs.Finish(nil); len(runs) > keyCount+2*ribbonLineBytes {
 			w.replaceRuns(runs)
-			runs, runCount = nil, 0
+			runs, seriesCount = nil, 0
 		}
 	}
 	var flags byte
@@ -153,7 +154,7 @@ func (w *Writer) finishPartition() {
 	}
 	p.finished, p.entries, p.hasRuns, p.hasRowBlock = append(p.finished, added), p.entries[:0], !w.isVersion3, false
 	p.memoryBytes += added.getMemoryBytes()
-	p.totalRunCount += uint64(runCount + len(added.hashes))
+	p.seriesCount += uint64(seriesCount + len(added.hashes))
 	if w.metadata.RowCount > maxBloomKeyCount {
 		w.addRibbonFilters()
 	}
@@ -200,7 +201,7 @@ func (w *Writer) writePartitions() []byte {
 	if len(w.index.entries) > 0 {
 		w.finishPartition()
 	}
-	if keyCount := w.metadata.RowCount; keyCount > maxBloomKeyCount || keyCount > maxRunBloomKeyCount && keyCount >= minKeysPerLongRun*w.index.totalRunCount {
+	if keyCount := w.metadata.RowCount; keyCount > maxBloomKeyCount || keyCount > maxLongSeriesBloomKeyCount && keyCount >= minLongSeriesLength*w.index.seriesCount {
 		w.addRibbonFilters()
 	} else {
 		w.addBloomFilter()

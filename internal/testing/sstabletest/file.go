@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -46,3 +47,18 @@ func (f *File) Close() {}
 
 // GetDamage implements storedfile.Reader.
 func (*File) GetDamage() storedfile.Damage { return storedfile.DamageNone }
+
+// CopyingOutput lets merge.Compact copy blocks to a writer.
+type CopyingOutput struct {
+	*sstable.Writer
+	CopiedRowCount int
+}
+
+// CopyBlock implements merge.BlockOutput.
+func (o *CopyingOutput) CopyBlock(block *columnar.Block) (bool, error) {
+	isCopied, err := o.AddBlock(block)
+	if isCopied {
+		o.CopiedRowCount += block.GetCount()
+	}
+	return isCopied, err
+}
