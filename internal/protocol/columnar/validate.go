@@ -6,8 +6,16 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// Validate checks everything that Reset does not, by decoding every row. Call it for a block
-// that no Writer is known to have written.
+// validator has an element of each vector for each row.
+type validator struct {
+	*Block
+	states, codes, numbers [MaxRowCount]int64
+	// variableBytes counts the qualifiers and the strings of the cells so far, and one for each cell.
+	variableBytes [MaxRowCount]int
+}
+
+// Validate checks everything that Reset does not, in a time that follows the number of cells. Call
+// it for a block that no Writer is known to have written.
 func (b *Block) Validate() error {
 	if err := b.Keys.Validate(); err != nil {
 		return err
@@ -21,43 +29,74 @@ func (b *Block) Validate() error {
 	if !isOrdered || string(b.layout) != string(b.appendColumnNames(nil, 1<<len(b.Columns)-1)) {
 		return fmt.Errorf("columnar block has columns or patches out of order: %w", row.ErrMalformed)
 	}
-	var buffer []byte
-	var delta row.Delta
+	v := validator{Block: b}
+	b.DecodeStates(0, v.states[:b.count])
+	for index := range b.Columns {
+		if err := v.checkColumn(&b.Columns[index]); err != nil {
+			return err
+		}
+	}
 	for index := range b.count {
-		buffer = b.DecodeDelta(buffer[:0], index, &delta)
-		if problem := b.findProblem(index, &delta); problem != "" {
-			return fmt.Errorf("row %.64q of a columnar block has %s: %w", delta.Key, problem, row.ErrMalformed)
+		if err := v.checkRow(index); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// findProblem returns how the vectors of the row at index disagree with its delta, or "".
-func (b *Block) findProblem(index int, delta *row.Delta) string {
-	state := b.GetState(index)
-	isPlain := IsPlainState(state)
-	switch {
-	case state&^(StateOpaque|StateEmpty|int64(storedFlags)) != 0 || state&StateOpaque != 0 && state&StateEmpty != 0,
-		isPlain && (len(delta.Data) == 0 || delta.Flags&row.MultiVersion != 0):
-		return fmt.Sprintf("the invalid state %#x", state)
-	case delta.GetSize() > MaxDeltaBytes:
-		return fmt.Sprintf("%d bytes, expected at most %d", delta.GetSize(), MaxDeltaBytes)
-	}
-	for position := range b.Columns {
-		column := &b.Columns[position]
-		code := column.codes.get(b.data, index)
-		if code != CodeAbsent && (!isPlain || code >= CodeFirstString+uint64(column.stringCount) || code == CodeNumber && column.Kind == KindBytes) {
-			return fmt.Sprintf("the invalid code %d in column %d", code, position)
+func (b *Block) newRowError(index int, field string, value int64) error {
+	return fmt.Errorf("row %.64q of a columnar block has the invalid %s %d: %w", b.AppendKey(nil, index), field, value, row.ErrMalformed)
+}
+
+func (b *Block) isWithinBounds(timestamp int64) bool {
+	return timestamp >= b.MinTimestamp && timestamp <= b.MaxTimestamp
+}
+
+func (v *validator) checkColumn(column *Column) error {
+	codes, numbers := v.codes[:v.count], v.numbers[:v.count]
+	column.DecodeCodes(0, codes)
+	column.DecodeNumbers(0, numbers)
+	for index, code := range codes {
+		switch {
+		case code == CodeAbsent:
+			continue
+		case !IsPlainState(v.states[index]) || uint64(code) >= CodeFirstString+uint64(column.stringCount) || code == CodeNumber && column.Kind == KindBytes:
+			return v.newRowError(index, "code", code)
+		case code != CodeNumber:
+			v.variableBytes[index] += len(column.GetString(code))
+		case column.Kind == KindInteger && uint64(numbers[index])>>(8*column.Length) != 0:
+			return v.newRowError(index, "number", numbers[index])
 		}
-		if column.Kind == KindInteger && code == CodeNumber && uint64(column.numbers.getElement(b.data, index, b.getTick(index)))>>(8*column.Length) != 0 {
-			return fmt.Sprintf("a number of over %d bytes in column %d", column.Length, position)
+		v.variableBytes[index] += 1 + len(column.Qualifier)
+	}
+	column.DecodeTimestamps(0, numbers)
+	for index, timestamp := range numbers {
+		if codes[index] != CodeAbsent && !v.isWithinBounds(timestamp) {
+			return v.newRowError(index, "timestamp", timestamp)
 		}
 	}
-	var cells row.CellReader
-	for cells.Reset(&delta.Row); cells.Next(); {
-		if timestamp := cells.Cell.Timestamp; timestamp < b.MinTimestamp || timestamp > b.MaxTimestamp {
-			return fmt.Sprintf("timestamp %d, expected %d to %d", timestamp, b.MinTimestamp, b.MaxTimestamp)
+	return nil
+}
+
+// checkRow follows checkColumn for every column.
+func (v *validator) checkRow(index int) error {
+	state := v.states[index]
+	if state&^(StateOpaque|StateEmpty|int64(storedFlags)) != 0 || state&StateOpaque != 0 && state&StateEmpty != 0 ||
+		IsPlainState(state) && (v.variableBytes[index] == 0 || row.Flags(state)&row.MultiVersion != 0) {
+		return v.newRowError(index, "state", state)
+	}
+	if state&StateOpaque != 0 {
+		layout, tombstones, data := v.getOpaqueRow(index)
+		v.variableBytes[index] = len(layout) + len(tombstones) + len(data)
+		var cells row.CellReader
+		for cells.Reset(&row.Row{Layout: layout, Data: data, MinTimestamp: v.timestamps.getElement(v.data, index, v.getTick(index))}); cells.Next(); {
+			if !v.isWithinBounds(cells.Cell.Timestamp) {
+				return v.newRowError(index, "timestamp", cells.Cell.Timestamp)
+			}
 		}
 	}
-	return ""
+	if v.variableBytes[index] > MaxDeltaBytes {
+		return v.newRowError(index, "size", int64(v.variableBytes[index]))
+	}
+	return nil
 }

@@ -52,12 +52,12 @@ func (w *Writer) EndsLongSeries(nextKey []byte) bool {
 	return 2*w.keys.seriesStart < len(w.states) && !w.keys.hasLastPrefix(nextKey)
 }
 
-// HasRegularKeys reports whether the keys form long series with about even steps. Other keys are
-// slow to search and to decode.
-func (w *Writer) HasRegularKeys() bool {
-	const minSeriesLength, minRunLength = 8, 4
+// HasRegularKeys reports whether the keys form series with about even steps, which have minSeriesLength
+// rows on average, apart from the first and the last. Other keys are slow to search and to decode.
+func (w *Writer) HasRegularKeys(minSeriesLength int) bool {
+	const minRunLength = 4
 	runs := w.keys.runs
-	if len(w.states) < minSeriesLength*w.keys.seriesCount {
+	if len(w.states) < minSeriesLength*(w.keys.seriesCount-2) {
 		return false
 	}
 	var steps sample

@@ -98,6 +98,12 @@ func (e *Engine) advanceManifestClock(manifest *pb.Manifest, table *pb.Table) er
 func (e *Engine) checkRows(ctx context.Context, source, adopted *pb.Manifest, concurrency int) (AdoptedCounts, error) {
 	set := e.newSourceSet(source, nil, nil, nil)
 	defer set.releaseReference()
+	for _, listed := range set.files {
+		listed.reader.MarkForeign()
+		if err := e.checkFileFormat(listed); err != nil {
+			return AdoptedCounts{}, err
+		}
+	}
 	if concurrency > 1 && compaction.SumReferencedBytes(source.Files) >= minDividedBytes {
 		largest := slices.MaxFunc(set.files, func(a, b *file) int { return cmp.Compare(a.reference.ReferencedBytes, b.reference.ReferencedBytes) })
 		if key, err := largest.reader.FindMiddleKey(); err != nil {

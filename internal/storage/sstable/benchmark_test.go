@@ -169,7 +169,9 @@ func BenchmarkBacklog(b *testing.B) {
 					blocks, sources := blockcache.New(1<<30), []merge.Source(nil)
 					for _, flushed := range slices.Backward(flushes) {
 						file := new(sstabletest.File)
-						writeDeltas(b, newVersionWriter(file, version), flushed)
+						writer := newVersionWriter(file, version)
+						writer.IsFlush = true
+						writeDeltas(b, writer, flushed)
 						sources = append(sources, openWarmFile(b, file, blocks))
 					}
 					measureCompaction(b, sources, version)

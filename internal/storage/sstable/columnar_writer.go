@@ -12,6 +12,8 @@ import (
 const (
 	// After a columnar block has lost, retryBlockCount row blocks precede the next attempt.
 	retryBlockCount = 128
+	// The series of a columnar block have at least this many rows. See journal/columnar-blocks.md.
+	minSeriesLength, minFlushSeriesLength = 8, 256
 	// maxColumnarDeltaBytes bounds the rows of a columnar block, and with them the writer's memory.
 	maxColumnarDeltaBytes = 256 << 10
 )
@@ -52,7 +54,11 @@ func (w *Writer) finishColumnarBlock() {
 	if c.GetRowCount() == 0 {
 		return
 	}
-	hasRegularKeys := c.HasRegularKeys()
+	seriesLength := minSeriesLength
+	if w.IsFlush {
+		seriesLength = minFlushSeriesLength
+	}
+	hasRegularKeys := c.HasRegularKeys(seriesLength)
 	c.encoded, c.earlyEndCount = c.Finish(c.encoded[:0]), 0
 	if err := c.block.Reset(c.encoded); err != nil {
 		w.err = cmp.Or(w.err, err)
@@ -81,7 +87,6 @@ func (w *Writer) selectRowBlockCount(hasRegularKeys bool) int {
 	case w.SelectsCodecAtRandom:
 		return int(merge.HashKey(c.encoded) % 3 / 2)
 	case !hasRegularKeys:
-		// Such are the keys of a flush with a few rows of each series. A read merges many of those.
 		return retryBlockCount
 	}
 	// A row block is faster to scan, so a columnar one must save a fifth. Its strings are merely

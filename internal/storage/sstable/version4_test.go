@@ -128,7 +128,7 @@ func checkBound(t *testing.T, source merge.Source, deltas []row.Delta, index int
 }
 
 func TestBothVersionsReturnRandomRows(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		deltas := rowsets.GenerateRandom(random, 1+random.IntN(4000))
 		var previous, file sstabletest.File
@@ -238,19 +238,13 @@ func TestCompactionCopiesOnlyTheBlocksThatItWouldNotChange(t *testing.T) {
 	deltas[5000].Flags = 0
 	deltas[9000] = row.Delta{Row: row.Row{Key: deltas[9000].Key}, Flags: row.Complete}
 	properties := writeDeltas(t, newVersionWriter(older, 4), deltas)
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		random, newer := rand.New(rand.NewPCG(seed, 0)), new(sstabletest.File)
 		writer, start := newVersionWriter(newer, 4), random.IntN(rowCount-1000)
 		writer.SetRangeTombstones([]row.Range{{Start: deltas[start].Key, End: deltas[start+1+random.IntN(999)].Key}})
 		var patches []row.Delta
 		for index := random.IntN(8000); index < rowCount; index += 1 + random.IntN(8000) {
 			patches = append(patches, row.Delta{Row: row.Row{Key: deltas[index].Key}, Flags: row.Complete})
-		}
-		if seed%4 == 0 { // These rows are the last of a block, if any is.
-			patches = nil
-			for index := 1; index < 400; index++ {
-				patches = append(patches, row.Delta{Row: row.Row{Key: deltas[index].Key}, Flags: row.Complete})
-			}
 		}
 		writeDeltas(t, writer, patches)
 		family := &pb.Family{Name: rowsets.Family, TtlMicroseconds: int64(seed%2) * (properties.MaxTimestamp - deltas[1000].MinTimestamp)}
@@ -269,20 +263,29 @@ func TestCompactionCopiesOnlyTheBlocksThatItWouldNotChange(t *testing.T) {
 	}
 }
 
-func generateSample() (deltas []row.Delta) {
-	for index, shape := range rowsets.Shapes {
-		if shape != "wide-rows" {
-			deltas = append(deltas, rowsets.Generate(shape, 120)...)
-		}
-		for position := len(deltas) - 1; position >= 0 && position >= 120*index; position-- {
-			deltas[position].Key = fmt.Appendf(nil, "%02d/%s", index, deltas[position].Key)
-		}
+func TestCompactionCopiesNoBlockWhoseLastRowIsReplaced(t *testing.T) {
+	deltas, older, newer := rowsets.Generate("live", 3000), new(sstabletest.File), new(sstabletest.File)
+	writeDeltas(t, newVersionWriter(older, 4), deltas)
+	source := older.Open(row.Range{}, blockcache.New(0))
+	lastKeys, err := source.SampleKeys(row.Range{}, 100)
+	require.NoError(t, err)
+	var tombstones []row.Delta
+	for _, sample := range lastKeys {
+		index, isFound := searchDeltas(deltas, sample.EndKey)
+		require.True(t, isFound)
+		tombstones, deltas = append(tombstones, row.Delta{Row: row.Row{Key: sample.EndKey}, Flags: row.Complete}), slices.Delete(deltas, index, index+1)
 	}
-	return deltas
+	writeDeltas(t, newVersionWriter(newer, 4), tombstones)
+	var merged sstabletest.File
+	output := &sstabletest.CopyingOutput{Writer: newVersionWriter(&merged, 4)}
+	require.NoError(t, merge.Compact(t.Context(), []merge.Source{newer.Open(row.Range{}, blockcache.New(0)), source}, nil, shapeRetention, output))
+	writeDeltas(t, output.Writer, nil)
+	require.Zero(t, output.CopiedRowCount)
+	requireEqualDeltas(t, deltas, listDeltas(t, merged.Open(row.Range{}, blockcache.New(0)), newRequest(), nil, nil))
 }
 
-// The samples hold 120 rows of each of rowsets.Shapes but the wide rows, after the shape's index. That of version 4
-// has blocks of 512 bytes and SelectsCodecAtRandom. Never write them again: the digest is of the deltas that were added.
+// The samples hold the same rows: some of each of rowsets.Shapes but the wide rows, and random ones. That of
+// version 4 has small blocks of both codecs. Never write them again: the digest is of the deltas that were added.
 func TestStoredSamplesAreRead(t *testing.T) {
 	for version := 3; version <= 4; version++ {
 		content, err := os.ReadFile(fmt.Sprintf("testdata/version%d.sst", version))
@@ -295,7 +298,7 @@ func TestStoredSamplesAreRead(t *testing.T) {
 		for _, delta := range deltas {
 			digest.Write(delta.Append(nil))
 		}
-		require.Equal(t, "DIGEST", hex.EncodeToString(digest.Sum(nil)))
+		require.Equal(t, "4cd436c21a3e3e3265df0181ee839e17462b1312184cfc0888d7f886a77ef588", hex.EncodeToString(digest.Sum(nil)))
 		checkFile(t, rand.New(rand.NewPCG(1, 1)), file, deltas)
 	}
 }

@@ -20,6 +20,9 @@ type Writer struct {
 	// OnFilterProgress, if set, is called while filters are built, with the bytes
 	// of rows that are as much work as was done since the previous call.
 	OnFilterProgress func(byteCount int)
+	// IsFlush is set for a file that reads may merge with dozens like it. It keeps row blocks, which
+	// are faster to enter, unless its series are so long that few such files have rows near any key.
+	IsFlush bool
 	// SelectsCodecAtRandom mixes row blocks and columnar blocks whatever their sizes, so that
 	// tests on little data reach both. It is set in the invariants build.
 	SelectsCodecAtRandom bool

@@ -24,6 +24,26 @@ var fileMutants = []mutant{
 		"storage/merge", "CompactionOrdersLongKeys",
 	},
 	{
+		"a compaction copies no block that another input touches",
+		"storage/merge/block_copy.go", "bytes.Compare(runnerUpKey, c.lastKey) <= 0", "bytes.Compare(runnerUpKey, c.lastKey) < 0",
+		"storage/sstable", "CompactionCopiesNoBlockWhoseLastRowIsReplaced",
+	},
+	{
+		"a compaction copies no block with an expired cell",
+		"storage/merge/block_copy.go", "block.MinTimestamp", "block.MaxTimestamp",
+		"storage/sstable", "CompactionCopiesOnlyTheBlocksThatItWouldNotChange",
+	},
+	{
+		"the cells of a copied block count for the file's expiry",
+		"storage/region/block_copy.go", "s.expiries != nil", "false",
+		"storage/region", "CellsOfCopiedBlocksExpireFromTheDisk",
+	},
+	{
+		"a cluster at version 3 writes files of version 3",
+		"storage/region/row_sink.go", "sink.UseVersion3()", "",
+		"storage/region", "FilesGetVersion4OnlyAtClusterVersion4",
+	},
+	{
 		"the partitions of version 2 are converted",
 		"storage/sstable/pin.go", "version <= 2", "version <= 1",
 		"storage/sstable", "PartitionsOfVersion2AreRead",
