@@ -3,6 +3,7 @@ package region_test
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -111,7 +112,9 @@ func TestObsoleteDataIsReclaimedWithoutOperator(t *testing.T) {
 					}
 					return storedBytes
 				}
-				h.putRows(0, rowCount, "v")
+				for index := range rowCount { // Equal values would make the file little more than its metadata.
+					h.putRows(index, index+1, strconv.Itoa(index*index*7919%1_000_003))
+				}
 				h.flushRegion()
 				initialBytes := getStoredBytes()
 				makeObsolete(h)

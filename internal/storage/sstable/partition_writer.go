@@ -21,9 +21,9 @@ var minKeysPerRun = invariants.DrawThreshold("short key runs", 6, 0)
 const (
 	// filterCostBytes is the size of a row that takes as long to write as one key to add to a filter.
 	filterCostBytes = 32
-	// A file whose series have minLongSeriesLength keys on average is no flush of many series. It has a
-	// Bloom filter only up to maxLongSeriesBloomKeyCount keys.
-	minLongSeriesLength, maxLongSeriesBloomKeyCount = 512, 4 << 10
+	// A file whose series have minLongSeriesLength keys on average has no Bloom filter: few other
+	// files have rows of the same series and time.
+	minLongSeriesLength = 512
 	// A partition of runs ends at one of these. Another block's keys keep its count within 16 bits.
 	maxPartitionRunCount, maxRunPartitionKeyCount = 256, 60 << 10
 )
@@ -201,7 +201,7 @@ func (w *Writer) writePartitions() []byte {
 	if len(w.index.entries) > 0 {
 		w.finishPartition()
 	}
-	if keyCount := w.metadata.RowCount; keyCount > maxBloomKeyCount || keyCount > maxLongSeriesBloomKeyCount && keyCount >= minLongSeriesLength*w.index.seriesCount {
+	if keyCount := w.metadata.RowCount; keyCount > maxBloomKeyCount || keyCount > minLongSeriesLength*w.index.seriesCount {
 		w.addRibbonFilters()
 	} else {
 		w.addBloomFilter()
