@@ -111,7 +111,7 @@ func (j *job) newRowSink(schema *pb.Schema, account *atomic.Int64, bufferBytes i
 	if j.engine.isBelowVersion4() {
 		sink.UseVersion3()
 	}
-	sink.OnFilterProgress = sink.paceBytes
+	sink.IsFlush, sink.OnFilterProgress = j.purpose == pb.FilePurpose_FILE_PURPOSE_FLUSH, sink.paceBytes
 	return sink
 }
 
