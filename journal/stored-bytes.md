@@ -35,7 +35,7 @@ Each codec ran on the same 4 KiB blocks. Data-block bytes per row, then µs per 
 
 The sparse text has comment lines of Go's standard library as values, and 24 columns of which a row has about five.
 
-[Transposition](../docs/formats/files.md#transposed-data-block) groups a block's entries by length, stores the bytes that a group shares once, and stores the others by offset. It knows nothing of keys, columns or types. The cache holds the restored block, so no cached read changes.
+[Transposition](../docs/formats/files.md#transposed-row-block) groups a block's entries by length, stores the bytes that a group shares once, and stores the others by offset. It knows nothing of keys, columns or types. The cache holds the restored block, so no cached read changes.
 
 The first plan was to transpose every block, since that won on the first four data sets. JSON was added to look for a loss, and grew by 60%: its entries have equal lengths by chance, with the field names at different offsets. Choosing the smaller form from a sample then still doubled the decoding time of numbers and random values, to save 5 to 13%.
 

@@ -53,6 +53,8 @@ type Config struct {
 	// block size of new files. Zero selects the default.
 	FlushBytes int64
 	BlockBytes int
+	// SelectsCodecAtRandom sets that field of each sstable.Writer, for tests.
+	SelectsCodecAtRandom bool
 }
 
 // Engine holds what the regions of one server share: the block cache, the

@@ -29,6 +29,9 @@ func (g *generator) drawChance(percent int) bool { return g.IntN(100) < percent 
 
 func (g *generator) drawKey() []byte {
 	index := g.IntN(g.keyCount)
+	if index >= 40 { // These keys form runs.
+		return fmt.Appendf(nil, "%03d#%04d", index/40*3, 15*index)
+	}
 	return fmt.Appendf(nil, "%03d#%s", index/4, []string{"", "\x00", "7", "status"}[index%4])
 }
 

@@ -68,8 +68,8 @@ func runComparison(t *testing.T, seed uint64) {
 		policy = compaction.Policy{WindowDuration: 20 * stepTime * time.Microsecond, MinWindowBytes: 1, MaxOverlapPercent: 1000}
 	}
 	c.fixture = regiontest.NewFixture(region.Config{
-		Policy: policy,
-		Clock:  &regiontest.Clock{Clock: c.clock}, BlockBytes: []int{64, 512, 0}[c.IntN(3)], FlushBytes: []int64{8 << 10, 0}[c.IntN(2)],
+		Policy: policy, SelectsCodecAtRandom: seed%5 > 0,
+		Clock: &regiontest.Clock{Clock: c.clock}, BlockBytes: []int{64, 512, 0}[c.IntN(3)], FlushBytes: []int64{8 << 10, 0}[c.IntN(2)],
 	})
 	defer func() { c.fixture.Close() }()
 	if seed%4 == 3 {

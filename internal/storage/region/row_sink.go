@@ -108,6 +108,7 @@ func (j *job) newRowSink(schema *pb.Schema, account *atomic.Int64, bufferBytes i
 		memory: jobMemory{engine: j.engine, bufferAccount: account}, bufferBytes: bufferBytes,
 	}
 	sink.Writer = sstable.NewWriter(&sink.output, j.engine.config.BlockBytes)
+	sink.SelectsCodecAtRandom = sink.SelectsCodecAtRandom || j.engine.config.SelectsCodecAtRandom
 	if j.engine.isBelowVersion4() {
 		sink.UseVersion3()
 	}

@@ -3,11 +3,14 @@ package sstable
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 )
 
 func TestPartitionFindsTheBlockOfEveryKey(t *testing.T) {
@@ -51,6 +54,12 @@ func FuzzPartition(f *testing.F) {
 	f.Add(appendIndex(nil, entries), key, uint64(1))
 	f.Add(appendPartition(nil, entries[:1], 0, nil), key, uint64(1))
 	f.Add(new(ribbonBuilder).appendFilter(appendPartition(nil, entries, partitionHasTimestamps, nil), []uint64{1 << 63}), key, uint64(1<<63))
+	var runs columnar.KeyWriter
+	for position := range entries {
+		runs.Add(fmt.Appendf(nil, "key%d#%04d", position/9, position*position/20+position))
+		entries[position].keyEnd = position + 1
+	}
+	f.Add(appendPartition(nil, entries, partitionHasTimestamps, runs.Finish(nil)), []byte("key2#0040"), uint64(1))
 	f.Fuzz(func(t *testing.T, payload, key []byte, hash uint64) {
 		if converted, err := convertIndexPartition(payload); err == nil {
 			require.NoError(t, validatePartition(converted))
@@ -64,6 +73,10 @@ func FuzzPartition(f *testing.F) {
 		blocks.resetPayload(payload)
 		require.Less(t, blocks.findBlock(key), blocks.count)
 		require.Less(t, blocks.getHandle(blocks.count-1).length, uint32(1<<blockLengthBits))
+		blocks.mayHaveTimestamps(blocks.count-1, timestampBounds{0, int64(hash)})
+		if blocks.count > 1 {
+			blocks.getSeparator(blocks.count - 2)
+		}
 		if len(blocks.filter) > 0 {
 			blocks.filter.mayContainHash(hash)
 		}

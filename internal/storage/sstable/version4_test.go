@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
@@ -301,4 +302,32 @@ func TestStoredSamplesAreRead(t *testing.T) {
 		require.Equal(t, "4cd436c21a3e3e3265df0181ee839e17462b1312184cfc0888d7f886a77ef588", hex.EncodeToString(digest.Sum(nil)))
 		checkFile(t, rand.New(rand.NewPCG(1, 1)), file, deltas)
 	}
+}
+
+// FuzzColumnarFile requires that a file returns the rows of any valid block that is copied into it.
+func FuzzColumnarFile(f *testing.F) {
+	for seed := range uint64(30) {
+		var writer columnar.Writer
+		for _, delta := range rowsets.GenerateRandom(rand.New(rand.NewPCG(seed, 0)), 40) {
+			writer.Add(&delta)
+		}
+		if encoded := writer.Finish(nil); len(encoded) < 1000 {
+			f.Add(encoded)
+		}
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var block columnar.Block
+		if block.Reset(encoded) != nil || block.Validate() != nil || len(encoded) > 16<<10 {
+			return
+		}
+		deltas, file := make([]row.Delta, block.GetCount()), new(sstabletest.File)
+		for index := range deltas {
+			block.DecodeDelta(nil, index, &deltas[index])
+		}
+		writer := sstable.NewWriter(file, 1)
+		isAdded, err := writer.AddBlock(&block)
+		require.True(t, isAdded && err == nil)
+		writeDeltas(t, writer, nil)
+		checkFile(t, rand.New(rand.NewPCG(1, 1)), file, deltas)
+	})
 }

@@ -1,0 +1,3 @@
+# Columnar blocks and key runs
+
+Figures follow.
