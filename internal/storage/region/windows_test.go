@@ -304,3 +304,20 @@ func TestFileOfManyWindowsIsCutAsItExpires(t *testing.T) {
 		require.Less(h.t, writeCount, 8.0)
 	})
 }
+
+func TestScanOfOneMeterOpensOnlyTheWindowsOfItsReadings(t *testing.T) {
+	runWithRegion(t, windowConfig, &pb.Family{}, func(h *harness) {
+		h.writeWindows(70)
+		for _, reverse := range []bool{false, true} {
+			sourceCount := h.Engine.GetCounters().MergedSourceCount
+			var page row.PageBuilder
+			view := h.region.AcquireView()
+			keys := row.Range{Start: []byte(formatReadingKey(7, 30)), End: []byte(formatReadingKey(7, 33))}
+			_, _, err := view.Scan(keys, reverse, region.ScanLimits{}, nil, &page, true)
+			view.Release()
+			require.NoError(h.t, err)
+			require.Equal(h.t, 3, page.GetRowCount())
+			require.LessOrEqual(h.t, h.Engine.GetCounters().MergedSourceCount-sourceCount, uint64(4), "reverse=%t", reverse)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package sstable
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
@@ -62,9 +63,17 @@ func (s *suffixSummary) appendLowerBound(bound, start []byte) []byte {
 	if s.prefixLength == 0 || len(start) < s.prefixLength {
 		return bound
 	}
-	if index, isContained := s.findInterval(start[s.prefixLength:]); !isContained && index < len(s.intervals) {
-		return append(append(bound, start[:s.prefixLength]...), s.intervals[index].Start...)
+	prefix := start[:s.prefixLength]
+	index, isContained := s.findInterval(start[s.prefixLength:])
+	if !isContained && index < len(s.intervals) {
+		return append(append(bound, prefix...), s.intervals[index].Start...)
 	}
+	if isContained || prefix[len(prefix)-1] == math.MaxUint8 {
+		return bound
+	}
+	// No key from start on has this prefix, so the following prefix bounds them.
+	bound = append(bound, prefix...)
+	bound[len(bound)-1]++
 	return bound
 }
 
