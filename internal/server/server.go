@@ -34,6 +34,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 	"github.com/kobalt-grid/regiondb/internal/server/usage"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -62,6 +63,8 @@ type Config struct {
 	MaxLogBytes uint64
 	// FlushBytes is the memtable size that triggers a flush; zero is the default.
 	FlushBytes int64
+	// CompactionPolicy is zero outside tests.
+	CompactionPolicy compaction.Policy
 	// LogSegmentBytes is wal.Config.SegmentBytes, and JournalFileBytes is logstore.Config.FileBytes.
 	LogSegmentBytes  uint64
 	JournalFileBytes int64

@@ -29,6 +29,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/server"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/checker"
@@ -130,6 +131,9 @@ func startSimulation(t *testing.T, options Options) *simulation {
 		Racks: racks,
 		ConfigureServer: func(config *server.Config) {
 			config.EngineBytes, config.FlushBytes, config.MaxLogBytes = engineBytes, flushBytes, maxLogBytes
+			if seed%2 == 0 { // The load then crosses many windows, and its deletions start purges of them.
+				config.CompactionPolicy = compaction.Policy{WindowDuration: time.Second, MinWindowBytes: 1, MaxOverlapPercent: 1000, MaxDeletionAge: 3 * time.Second}
+			}
 			if hasSmallLogs { // The load then fills segments, and recycles and compacts journal files.
 				config.LogSegmentBytes, config.JournalFileBytes = 4<<10, 8<<10
 			}
