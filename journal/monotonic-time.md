@@ -53,4 +53,8 @@ The rate in readings and error bounds, the stored bound, the repair of cluster t
 
 The first 100 seeds of the model found [W260](bug-W260-base-of-an-earlier-freeze.md) in 0.5.0's rules, and a script then showed [W261](bug-W261-two-freezes-with-one-checkpoint.md). With these fixes, 200 seeds pass.
 
+The simulation's seeds 102000 to 102999 pass at a8351a0a, except 102225, in which the harness ran out of memory; it passes with c41c0966's fix of that. At c41c0966, seeds 103000 to 103349 pass with only clock faults, kills, power losses and restarts without a coordinator.
+
+The fixes removed no mechanism, and add lines.
+
 **A wrong first attempt.** H139 was first fixed by raising every region's change time in each snapshot's cut, with a new field and changes to the servers. An undrop is the only remaining way to get different starts, so the leader alone can prevent them.
