@@ -36,6 +36,11 @@ type version struct {
 	flags            row.Flags
 }
 
+// getMemory returns the header, the data and the tombstones.
+func (v *version) getMemory() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(v)), versionBytes+int(v.dataLength)+int(v.tombstonesLength))
+}
+
 type layoutReference struct {
 	location address
 	length   uint32
@@ -148,8 +153,7 @@ func (m *Memtable) getVersion(location address) *version {
 }
 
 func (m *Memtable) decodeVersion(source *version, key []byte, delta *row.Delta) {
-	dataEnd := versionBytes + int(source.dataLength)
-	memory := unsafe.Slice((*byte)(unsafe.Pointer(source)), dataEnd+int(source.tombstonesLength))
+	dataEnd, memory := versionBytes+int(source.dataLength), source.getMemory()
 	delta.Key, delta.Layout, delta.MinTimestamp = key, m.getLayout(source.layout), source.minTimestamp
 	delta.Data, delta.Tombstones, delta.Flags = memory[versionBytes:dataEnd:dataEnd], memory[dataEnd:], source.flags
 }

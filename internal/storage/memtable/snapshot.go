@@ -14,6 +14,7 @@ type Snapshot struct {
 	readPoint       int64
 	rangeTombstones *rangeTombstones
 	iterator        iterator
+	prefetcher      prefetcher
 }
 
 // Reset makes s the snapshot of table at readPoint.
@@ -52,7 +53,7 @@ func (s *Snapshot) GetScanProperties(_ *merge.Request, properties *merge.ScanPro
 
 // NewIterator implements merge.Source.
 func (s *Snapshot) NewIterator(request *merge.Request) merge.Iterator {
-	s.iterator.snapshot, s.iterator.isReverse = s, request.Reverse
+	s.iterator.snapshot, s.iterator.isReverse, s.iterator.isLong = s, request.Reverse, request.Access != merge.AccessPoint
 	return &s.iterator
 }
 
@@ -81,11 +82,11 @@ func (s *Snapshot) appendChain(deltas []row.Delta, key []byte, first *version) [
 }
 
 type iterator struct {
-	snapshot  *Snapshot
-	isReverse bool
-	node      *node
-	version   *version
-	delta     row.Delta
+	snapshot          *Snapshot
+	isReverse, isLong bool
+	node              *node
+	version           *version
+	delta             row.Delta
 }
 
 func (i *iterator) Seek(key []byte) (*row.Delta, error) {
@@ -115,6 +116,9 @@ func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
 func (i *iterator) Close() { *i = iterator{} }
 
 func (i *iterator) advanceNode() {
+	if i.node.height > segmentLevel && i.isLong {
+		i.snapshot.prefetcher.prefetchSegment(i.snapshot.table, i.node, i.isReverse)
+	}
 	if rows := &i.snapshot.table.rows; i.isReverse {
 		i.node = rows.getPrevious(i.node)
 	} else {

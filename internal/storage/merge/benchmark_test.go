@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -145,7 +146,11 @@ func BenchmarkReadings(b *testing.B) {
 			if set.isDecimal {
 				daily.Encoding = aggregate.EncodingDecimal
 			}
-			rowCount := files.readPages(nil, nil, false, page)
+			var rowCount int
+			for range 4 { // The cache admits a block, and then its decoded form, at repeated reads.
+				rowCount = files.readPages(nil, nil, false, page)
+			}
+			runtime.GC()
 			measure := func(name string, selection *row.Selection, reduction *aggregate.Query, reverse bool) {
 				b.Run(name, func(b *testing.B) {
 					start := getCPUTime(b)

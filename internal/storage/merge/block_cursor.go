@@ -195,9 +195,10 @@ func (m *merger) advanceInBlock(rowCount int) error {
 	current.credit = min(current.credit+rowCount-m.breakEvenRowCount, maxCredit)
 	if current.credit < 0 {
 		winner.isInBlock, winner.pendingBatchCount = false, retryBatchCount
-	}
-	if index == current.endIndex || !winner.isInBlock {
 		return m.moveWinner(winner.blockIterator.SeekRow(index))
+	}
+	if index == current.endIndex {
+		return m.moveWinner(winner.blockIterator.LeaveBlock())
 	}
 	winner.key = current.setIndex(index)
 	m.restoreOrder()

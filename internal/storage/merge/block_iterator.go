@@ -14,6 +14,9 @@ type BlockIterator interface {
 	// SeekRow moves to the index of one of those rows, or to the index that follows the last
 	// of them. It returns as Next does.
 	SeekRow(index int) (*row.Delta, error)
+	// LeaveBlock is SeekRow for the index that follows the last row. If it moves to a
+	// columnar block, it decodes no row: its delta means nothing, and GetBlock must follow.
+	LeaveBlock() (*row.Delta, error)
 	// RestrictTimestamps precedes the first Seek. The iterator may then omit, without reading
 	// it, any block that has no cell with a timestamp in [minTimestamp, maxTimestamp]. That
 	// omits its tombstones and Complete flags too, so the caller must know that they hide nothing.

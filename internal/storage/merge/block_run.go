@@ -53,17 +53,23 @@ func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
 	return m.advanceInBlock((index - current.index) * m.step)
 }
 
-// measureBlockRun returns the number of rows of the winner's block that precede every other cursor and nextBoundary.
+// getRunBoundary returns the boundary of the keys that precede every other cursor and nextBoundary.
+func (m *merger) getRunBoundary() []byte {
+	switch key := m.getRunnerUpKey(); {
+	case key == nil || m.hasReached(key, m.nextBoundary):
+		return m.nextBoundary
+	case m.isReverse():
+		return m.getBoundaryBefore(key)
+	default:
+		return key
+	}
+}
+
+// measureBlockRun returns the number of rows of the winner's block that precede getRunBoundary.
 func (m *merger) measureBlockRun() int {
 	current := m.winner.inBlock
 	rowCount := (current.endIndex - current.index) * m.step
-	boundary := m.nextBoundary
-	if key := m.getRunnerUpKey(); key != nil && !m.hasReached(key, boundary) {
-		boundary = key
-		if m.isReverse() {
-			boundary = m.getBoundaryBefore(key)
-		}
-	}
+	boundary := m.getRunBoundary()
 	if len(boundary) == 0 {
 		return rowCount
 	}
@@ -92,7 +98,7 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 		return rowCount
 	}
 	records := &current.records
-	for pageColumnSet := uint64(0); rowCount < maxRowCount && page.GetSize() < endSize; index, rowCount = index+step, rowCount+1 {
+	for pageColumnSet := uint64(0); rowCount < maxRowCount && page.GetSize() < endSize; {
 		if index < current.recordStart || index >= current.recordEnd {
 			last := min(max(index+(recordWindowRowCount-1)*step, 0), current.block.GetCount()-1)
 			current.recordStart, current.recordEnd = min(index, last), max(index, last)+1
@@ -102,7 +108,9 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 			r.layout, pageColumnSet = current.block.AppendLayout(r.layout[:0], columnSet), columnSet
 			page.SetLayout(r.layout)
 		}
-		page.ExtendPage(records.AppendRecord(page.GetBuffer(), index), 1, 0)
+		buffer, addedCount := records.AppendRecords(page.GetBuffer(), index, step, maxRowCount-rowCount, endSize-page.GetSize())
+		page.ExtendPage(buffer, addedCount, 0)
+		index, rowCount = index+addedCount*step, rowCount+addedCount
 	}
 	return rowCount
 }

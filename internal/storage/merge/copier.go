@@ -176,34 +176,71 @@ func (c *rowCopier) copyRun(rowCount int) error {
 
 // appendRecord appends the selected part of a record that has c.layout.
 func (c *rowCopier) appendRecord(record []byte) {
+	if c.keepsWholeRecords {
+		c.setPageLayout()
+		c.page.AppendRecords(record, 1)
+		return
+	}
+	var stored row.Row
+	if c.combiner.selection.KeysOnly {
+		stored.Key = row.GetRecordKey(record)
+	} else {
+		stored.DecodeRecord(record)
+	}
+	c.appendRow(&stored)
+}
+
+// appendRow appends the selected part of a row that has c.layout. A reducer gets it without a copy.
+func (c *rowCopier) appendRow(stored *row.Row) {
+	keysOnly := c.combiner.selection.KeysOnly
 	if c.page.HasReducer() {
-		c.reduceRecord(record)
+		var value []byte
+		if !keysOnly {
+			value = stored.GetValueAt(c.firstKeptIndex)
+		}
+		c.page.ReduceRow(stored.Key, value)
 		return
 	}
 	c.setPageLayout()
 	switch {
 	case c.keepsWholeRecords:
-		c.page.AppendRecords(record, 1)
-	case c.combiner.selection.KeysOnly:
-		c.page.AppendRecord(&row.Row{Key: row.GetRecordKey(record)})
+		c.page.AppendRecord(stored)
+	case keysOnly:
+		c.page.AppendRecord(&row.Row{Key: stored.Key})
 	default:
-		var projected row.Row
-		projected.DecodeRecord(record)
-		c.projectedData = projected.AppendProjectedData(c.projectedData[:0], c.plan.isKept)
-		projected.Data = c.projectedData
-		c.page.AppendRecord(&projected)
+		c.projectedData = stored.AppendProjectedData(c.projectedData[:0], c.plan.isKept)
+		c.page.AppendRecord(&row.Row{Key: stored.Key, MinTimestamp: stored.MinTimestamp, Data: c.projectedData})
 	}
 }
 
-// reduceRecord passes a record that has c.layout to the page's reducer, without a copy.
-func (c *rowCopier) reduceRecord(record []byte) {
-	if c.combiner.selection.KeysOnly {
-		c.page.ReduceRow(row.GetRecordKey(record), nil)
-		return
+// copyDeltas is copyRows for a winner that is at a delta, as that of a memtable is. It copies
+// only rows that no other source has.
+func (c *rowCopier) copyDeltas(maxRowCount, maxBytes int) (isCopied bool, err error) {
+	m, delta := c.merger, c.merger.winner.delta
+	iterator, boundary := m.winner.iterator, m.getRunBoundary()
+	endRowCount, endSize := c.page.GetRowCount()+maxRowCount, c.page.GetSize()+min(maxBytes, maxRunBytes)
+	for delta != nil && c.page.GetRowCount() < endRowCount && c.page.GetSize() < endSize && !m.hasReached(delta.Key, boundary) && c.isCopyable(delta) {
+		c.appendRow(&delta.Row)
+		m.key, isCopied = delta.Key, true
+		if delta, err = iterator.Next(); err != nil {
+			return true, err
+		}
 	}
-	var stored row.Row
-	stored.DecodeRecord(record)
-	c.page.ReduceRow(stored.Key, stored.GetValueAt(c.firstKeptIndex))
+	if isCopied {
+		err = m.moveWinner(delta, nil)
+	}
+	return isCopied, err
+}
+
+// isCopyable may set the layout to that of delta.
+func (c *rowCopier) isCopyable(delta *row.Delta) bool {
+	if len(delta.Data) == 0 || len(delta.Tombstones) > 0 || len(delta.Data) > maxRunBytes || len(delta.Layout) > maxPlannedLayoutBytes || byte(delta.Flags)&uncopyableFlags != 0 {
+		return false
+	}
+	if string(delta.Layout) != string(c.layout) {
+		c.setLayout(delta.Layout)
+	}
+	return byte(delta.Flags)&c.excludedFlags == 0 && len(c.plan.isKept) > 0 && delta.MinTimestamp >= c.minTimestamp
 }
 
 func (c *rowCopier) setPageLayout() {

@@ -138,14 +138,14 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		switch winner := merger.winner; {
 		case !hasRow:
 			return err
-		case winner.isInBlock && !merger.isWinnerHidden():
-			err = r.passRun(Limits{endRowCount - page.GetRowCount(), endSize - previousSize, limits.DeltaCount - merger.stats.SkippedCount - r.unselectedCount}, page)
-		case !winner.isInBatch() || merger.isWinnerHidden():
+		case merger.isWinnerHidden():
 			err = r.combineRow(page)
-		case winner.getEntry().flags == rowTombstoneFlags:
+		case winner.isInBlock:
+			err = r.passRun(Limits{endRowCount - page.GetRowCount(), endSize - previousSize, limits.DeltaCount - merger.stats.SkippedCount - r.unselectedCount}, page)
+		case winner.isInBatch() && winner.getEntry().flags == rowTombstoneFlags:
 			err = merger.skipEntries()
 		case mayCopy:
-			err = r.copyRows(endRowCount-page.GetRowCount(), page)
+			err = r.copyRows(endRowCount-page.GetRowCount(), endSize-previousSize, page)
 		default:
 			err = r.combineRow(page)
 		}
@@ -160,14 +160,18 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 
 // copyRows appends the current row by the fast path, if that applies to it. It may
 // append following rows too, up to maxRowCount in all.
-func (r *Reader) copyRows(maxRowCount int, page *row.PageBuilder) error {
-	previousSize := page.GetSize()
-	isCopied, err := r.copier.copyRows(maxRowCount)
+func (r *Reader) copyRows(maxRowCount, maxBytes int, page *row.PageBuilder) (err error) {
+	previousSize, isCopied := page.GetSize(), false
+	if r.merger.winner.isInBatch() {
+		isCopied, err = r.copier.copyRows(maxRowCount)
+	} else if r.request.Access == AccessScan {
+		isCopied, err = r.copier.copyDeltas(maxRowCount, maxBytes)
+	}
 	switch {
 	case err != nil:
 		return err
 	case isCopied:
-		// The copy is at most one batch, so it may precede its charge.
+		// The copy is at most one batch or run, so it may precede its charge.
 		return r.request.Memory.Charge(pageCopyCount * (page.GetSize() - previousSize))
 	default:
 		return r.combineRow(page)

@@ -49,6 +49,7 @@ type iterator struct {
 	batch                merge.Batch
 	batchStart, batchEnd int
 	windowRowCount       int
+	defersDecoding       bool
 	// decodedRowCount counts the rows of the windows since the last seek.
 	decodedRowCount int
 	// The rows [rowStart, rowEnd) of block are within the reader's bounds.
@@ -192,6 +193,14 @@ func (i *iterator) SeekRow(index int) (*row.Delta, error) {
 	return i.decodeCurrent()
 }
 
+// LeaveBlock implements merge.BlockIterator.
+func (i *iterator) LeaveBlock() (*row.Delta, error) {
+	i.defersDecoding = true
+	delta, err := i.SeekRow(i.position + i.step*i.countEntries(0, i.rowEnd))
+	i.defersDecoding = false
+	return delta, err
+}
+
 // RestrictTimestamps implements merge.BlockIterator.
 func (i *iterator) RestrictTimestamps(minTimestamp, maxTimestamp int64) {
 	i.timestamps = timestampBounds{minTimestamp, maxTimestamp}
@@ -211,6 +220,9 @@ func (i *iterator) decodeCurrent() (*row.Delta, error) {
 		return i.enterBlock()
 	}
 	if i.position < i.batchStart || i.position >= i.batchEnd {
+		if i.defersDecoding {
+			return &i.delta, nil
+		}
 		if err := i.decodeWindow(); err != nil {
 			return nil, err
 		}
@@ -291,10 +303,10 @@ func (i *iterator) enterBlock() (*row.Delta, error) {
 	if i.request.Access == merge.AccessScan {
 		i.prefetchLookups()
 		// A merge has more streams than the hardware prefetcher follows.
-		if i.block.isColumnar {
-			bytesutil.TouchCacheLines(i.block.columns.GetEncoding())
-		} else {
+		if !i.block.isColumnar {
 			bytesutil.TouchCacheLines(i.batch.Payload)
+		} else if selection := i.request.Selection; selection.HasAllColumns() && !selection.KeysOnly {
+			bytesutil.TouchCacheLines(i.block.columns.GetEncoding())
 		}
 	}
 	i.position = i.getFirstPosition(i.block.getCount())

@@ -1,0 +1,186 @@
+package columnar
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// RowDecoder turns a range of a block into records, several times faster than DecodeDelta.
+// The zero RowDecoder is ready for Reset.
+type RowDecoder struct {
+	block              *Block
+	start              int
+	states, timestamps []int64
+	columns            []decodedColumn
+	// denseSet has the selected columns that every row of the range has.
+	denseSet uint64
+	// hasOnlyWords is set if every cell is an 8-byte integer at its row's timestamp, and the data's length takes one byte.
+	hasOnlyWords bool
+	memory       []int64
+}
+
+// decodedColumn has nil for codes or offsets that are all 0.
+type decodedColumn struct {
+	numbers, codes, offsets []int64
+	column                  *Column
+	bit                     uint64
+}
+
+const wordCellBytes = 9
+
+// Reset decodes the columns in columnSet of the rows [start, end). It is valid until the block's next Reset.
+func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
+	block.touchRow(start)
+	columnSet &= 1<<len(block.Columns) - 1
+	count, columnCount := end-start, bits.OnesCount64(columnSet)
+	d.block, d.start, d.denseSet, d.columns = block, start, 0, resizeSlice(d.columns, columnCount)
+	d.memory, d.hasOnlyWords = resizeSlice(d.memory, (2+3*columnCount)*count), columnCount*wordCellBytes < 0x80
+	d.states, d.timestamps = d.memory[:count], d.memory[count:2*count]
+	block.DecodeStates(start, d.states)
+	block.DecodeRowTimestamps(start, d.timestamps)
+	unused := d.memory[2*count:]
+	decodeUnlessZero := func(source *packedVector) (output []int64) {
+		if source.flags == 0 {
+			return nil
+		}
+		source.decodeRange(block.data, start, unused[:count], nil)
+		if slices.ContainsFunc(unused[:count], func(value int64) bool { return value != 0 }) {
+			output, unused = unused[:count], unused[count:]
+		}
+		return output
+	}
+	for position := range d.columns {
+		decoded, column := &d.columns[position], &block.Columns[bits.TrailingZeros64(columnSet)]
+		decoded.column, decoded.bit, columnSet = column, columnSet&-columnSet, columnSet&(columnSet-1)
+		decoded.numbers, unused = unused[:count], unused[count:]
+		column.DecodeNumbers(start, decoded.numbers)
+		decoded.codes, decoded.offsets = decodeUnlessZero(&column.codes), decodeUnlessZero(&column.offsets)
+		if decoded.codes == nil {
+			d.denseSet |= decoded.bit
+		}
+		d.hasOnlyWords = d.hasOnlyWords && decoded.codes == nil && decoded.offsets == nil && column.Kind == KindInteger && column.Length == 8
+	}
+}
+
+// GetState returns the state of the row at index.
+func (d *RowDecoder) GetState(index int) int64 { return d.states[index-d.start] }
+
+// GetColumnSet returns the selected columns that the plain row at index has.
+func (d *RowDecoder) GetColumnSet(index int) uint64 {
+	columnSet := d.denseSet
+	if bits.OnesCount64(columnSet) == len(d.columns) {
+		return columnSet
+	}
+	for position := range d.columns {
+		if decoded := &d.columns[position]; decoded.codes != nil && decoded.codes[index-d.start] != CodeAbsent {
+			columnSet |= decoded.bit
+		}
+	}
+	return columnSet
+}
+
+// AppendRecord appends the selected cells of the plain row at index, as row.Row.AppendRecord does.
+// The record's timestamp is the lowest of the whole row.
+func (d *RowDecoder) AppendRecord(buffer []byte, index int) []byte {
+	return d.appendCells(d.appendKey(buffer, index), index-d.start)
+}
+
+// AppendRecords is AppendRecord for up to maxCount plain rows from index on, where step is 1 or -1. It returns their
+// number, which is at least one. It stops at maxBytes, and at the end of the decoded rows, of a run or of a column set.
+func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxBytes int) (_ []byte, count int) {
+	start, run := len(buffer), &d.block.run
+	buffer = d.appendKey(buffer, index)
+	keyBytes, position := len(buffer)-start, index-d.start
+	buffer = d.appendCells(buffer, position)
+	if step > 0 {
+		maxCount = min(maxCount, run.End-index, len(d.states)-position)
+	} else {
+		maxCount = min(maxCount, index+1-run.Start, position+1)
+	}
+	if maxCount == 1 || run.Format > MaxDecimalSuffix {
+		return buffer, 1
+	}
+	// Each key is the first one with other last digits.
+	digitCount, suffix, suffixStep := 2, run.GetSuffix(index), uint64(step)*run.Step
+	for last := run.GetSuffix(index + (maxCount-1)*step); suffix/uint64(powersOfTen[digitCount]) != last/uint64(powersOfTen[digitCount]) && digitCount < maxDigitCount; {
+		digitCount += 2
+	}
+	digitStart := keyBytes - min(digitCount, run.Format.GetLength())
+	if !d.hasOnlyWords {
+		for columnSet := d.GetColumnSet(index); ; {
+			if count++; count == maxCount || len(buffer)-start >= maxBytes || d.GetColumnSet(index+count*step) != columnSet {
+				return buffer, count
+			}
+			buffer, suffix = append(buffer, buffer[start:start+keyBytes]...), suffix+suffixStep
+			putDigits(buffer[len(buffer)-keyBytes+digitStart:], suffix)
+			buffer = d.appendCells(buffer, position+count*step)
+		}
+	}
+	recordBytes := len(buffer) - start
+	count = min(maxCount, (maxBytes-1)/recordBytes+1)
+	buffer = slices.Grow(buffer, (count-1)*recordBytes)[:start+count*recordBytes]
+	records := buffer[start:]
+	for length := recordBytes; length < len(records); length *= 2 {
+		copy(records[length:], records[:length])
+	}
+	for offset, index := 0, position; offset < len(records); offset, index, suffix = offset+recordBytes, index+step, suffix+suffixStep {
+		putDigits(records[offset+digitStart:offset+keyBytes], suffix)
+		binary.LittleEndian.PutUint64(records[offset+keyBytes:], uint64(d.timestamps[index]))
+	}
+	for column := range d.columns {
+		putWords(records[keyBytes+wordCellBytes*(column+1)+1:], recordBytes, d.columns[column].numbers, position, step)
+	}
+	return buffer, count
+}
+
+// putWords stores numbers from index on, at every multiple of stride in output.
+func putWords(output []byte, stride int, numbers []int64, index, step int) {
+	for offset := 0; offset+8 <= len(output); offset, index = offset+stride, index+step {
+		binary.BigEndian.PutUint64(output[offset:offset+8], uint64(numbers[index]))
+	}
+}
+
+func (d *RowDecoder) appendKey(buffer []byte, index int) []byte {
+	keys := &d.block.Keys
+	keys.enterRun(index)
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(keys.prefix)+keys.run.Format.GetLength())), keys.prefix...)
+	return keys.run.Format.AppendSuffix(buffer, keys.run.GetSuffix(index))
+}
+
+// appendCells appends the rest of a record after its key.
+func (d *RowDecoder) appendCells(buffer []byte, position int) []byte {
+	buffer = append(binary.LittleEndian.AppendUint64(buffer, uint64(d.timestamps[position])), 0)
+	dataStart := len(buffer)
+	if d.hasOnlyWords {
+		dataBytes := wordCellBytes * len(d.columns)
+		buffer = slices.Grow(buffer, dataBytes)[:dataStart+dataBytes]
+		buffer[dataStart-1] = byte(dataBytes)
+		for column := range d.columns {
+			cell := (*[wordCellBytes]byte)(buffer[dataStart+wordCellBytes*column:])
+			cell[0] = 8 << cellFlagBits
+			binary.BigEndian.PutUint64(cell[1:], uint64(d.columns[column].numbers[position]))
+		}
+		return buffer
+	}
+	for column := range d.columns {
+		var code, offset int64
+		decoded := &d.columns[column]
+		if decoded.codes != nil {
+			code = decoded.codes[position]
+		}
+		if decoded.offsets != nil {
+			offset = decoded.offsets[position]
+		}
+		if code != CodeAbsent {
+			buffer = decoded.column.appendCell(buffer, code, decoded.numbers[position], offset)
+		}
+	}
+	dataBytes := len(buffer) - dataStart
+	if dataBytes < 0x80 {
+		buffer[dataStart-1] = byte(dataBytes)
+		return buffer
+	}
+	var length [binary.MaxVarintLen64]byte
+	return slices.Replace(buffer, dataStart-1, dataStart, binary.AppendUvarint(length[:0], uint64(dataBytes))...)
+}
