@@ -25,12 +25,16 @@ func (r *reader) appendCompactScan(reply, payload []byte) ([]byte, error) {
 	if err := r.scan.Decode(payload); err != nil {
 		return reply, err
 	}
+	// A page with sections cannot be sent plain, so it must stay below MaxPageBytes.
+	r.page.Reset(nil)
+	r.page.PermitsSections = r.scan.MaxBytes <= clientrpc.MaxPageBytes/2 && r.scan.MaxRows > maxInlineRows
+	defer func() { r.page.PermitsSections = false }()
 	return r.appendScanPage(reply, &r.scan, func(scanReply []byte) ([]byte, error) {
-		page, trailer, err := clientrpc.DecodeScanReply(scanReply)
-		if err != nil || trailer.RowCount <= maxInlineRows || len(page) > clientrpc.MaxPageBytes {
+		page, _, err := clientrpc.DecodeScanReply(scanReply)
+		if err != nil || !r.page.HasSections() && (r.page.GetRowCount() <= maxInlineRows || len(page) > clientrpc.MaxPageBytes) {
 			return scanReply, err
 		}
-		extended, isComplete := r.codec.AppendCompactPage(scanReply, page)
+		extended, isComplete := r.codec.AppendCompactPage(scanReply, &r.page)
 		if !isComplete {
 			return extended[:len(scanReply)], nil
 		}

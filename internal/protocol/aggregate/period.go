@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
@@ -29,6 +30,9 @@ const (
 	startTimeBytes = 8
 )
 
+// lastLocation saves the pages of a query from reading the zone's file.
+var lastLocation atomic.Pointer[time.Location]
+
 // LoadLocation validates the period, and returns its zone.
 func (q Query) LoadLocation() (*time.Location, error) {
 	switch {
@@ -37,10 +41,14 @@ func (q Query) LoadLocation() (*time.Location, error) {
 	case q.Period != PeriodHour && q.Period != PeriodDay && q.Period != PeriodMonth:
 		return nil, fmt.Errorf("group period is %.64q, expected hour, day or month: %w", q.Period, row.ErrInvalid)
 	}
+	if last := lastLocation.Load(); last != nil && last.String() == q.TimeZone {
+		return last, nil
+	}
 	location, err := timezone.LoadLocation(q.TimeZone)
 	if err != nil || location == time.Local { // Local would differ between the servers.
 		return nil, fmt.Errorf("time zone is %.64q, expected a name such as Europe/Berlin, or an offset such as UTC+1: %w", q.TimeZone, row.ErrInvalid)
 	}
+	lastLocation.Store(location)
 	return location, nil
 }
 

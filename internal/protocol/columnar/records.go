@@ -18,6 +18,9 @@ type RowDecoder struct {
 	// hasOnlyWords is set if every cell is an 8-byte integer at its row's timestamp, and the data's length takes one byte.
 	hasOnlyWords bool
 	memory       []int64
+	// record and digits are the scratch memory of AppendSection.
+	record []byte
+	digits []int64
 }
 
 // decodedColumn has nil for codes or offsets that are all 0.
@@ -93,12 +96,7 @@ func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxByte
 	buffer = d.appendKey(buffer, index)
 	keyBytes, position := len(buffer)-start, index-d.start
 	buffer = d.appendCells(buffer, position)
-	if step > 0 {
-		maxCount = min(maxCount, run.End-index, len(d.states)-position)
-	} else {
-		maxCount = min(maxCount, index+1-run.Start, position+1)
-	}
-	if maxCount == 1 || run.Format > MaxDecimalSuffix {
+	if maxCount = d.countRunRows(index, step, maxCount); maxCount == 1 || run.Format > MaxDecimalSuffix {
 		return buffer, 1
 	}
 	// Each key is the first one with other last digits.
@@ -132,6 +130,15 @@ func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxByte
 		putWords(records[keyBytes+wordCellBytes*(column+1)+1:], recordBytes, d.columns[column].numbers, position, step)
 	}
 	return buffer, count
+}
+
+// countRunRows returns the number of decoded rows from index on that are in its run, up to maxCount.
+func (d *RowDecoder) countRunRows(index, step, maxCount int) int {
+	run := d.block.GetRunAt(index)
+	if step < 0 {
+		return min(maxCount, index+1-max(run.Start, d.start))
+	}
+	return min(maxCount, min(run.End, d.start+len(d.states))-index)
 }
 
 // putWords stores numbers from index on, at every multiple of stride in output.

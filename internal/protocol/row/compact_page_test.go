@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 // buildReadingPage returns rows of eight slowly changing numbers. edit may change each row.
-func buildReadingPage(rowCount int, edit func(index int, reading *Row)) []byte {
+func buildReadingPage(rowCount int, edit func(index int, reading *Row)) *PageBuilder {
 	var page PageBuilder
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range rowCount {
@@ -21,7 +22,7 @@ func buildReadingPage(rowCount int, edit func(index int, reading *Row)) []byte {
 		edit(index, &reading)
 		page.AppendRow(&reading)
 	}
-	return page.GetPage()
+	return &page
 }
 
 func TestCompactPageExpandsToTheSameBytes(t *testing.T) {
@@ -38,9 +39,10 @@ func TestCompactPageExpandsToTheSameBytes(t *testing.T) {
 		{"random values", func(index int, r *Row) { _, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(r.Data) }, false},
 		{"a late row of 64 KiB", func(index int, r *Row) { r.Data = append(r.Data, make([]byte, index/2999<<16)...) }, false},
 	} {
-		page := buildReadingPage(3000, testCase.edit)
+		source := buildReadingPage(3000, testCase.edit)
+		page := source.GetPage()
 		require.False(t, IsCompactPage(page), testCase.name)
-		compact, isComplete := codec.AppendCompactPage(nil, page)
+		compact, isComplete := codec.AppendCompactPage(nil, source)
 		require.Equal(t, testCase.isCompact, isComplete, testCase.name)
 		if !isComplete {
 			continue
@@ -73,11 +75,12 @@ func TestDamagedCompactPageNeverPanics(t *testing.T) {
 
 func BenchmarkCompactPage(b *testing.B) {
 	var codec PageCodec
-	page := buildReadingPage(1000, func(int, *Row) {})
-	compact, _ := codec.AppendCompactPage(nil, page)
+	source := buildReadingPage(1000, func(int, *Row) {})
+	page := slices.Clone(source.GetPage())
+	compact, _ := codec.AppendCompactPage(nil, source)
 	b.Run("compact 1000 rows", func(b *testing.B) {
 		for b.Loop() {
-			compact, _ = codec.AppendCompactPage(compact[:0], page)
+			compact, _ = codec.AppendCompactPage(compact[:0], source)
 		}
 		b.ReportMetric(float64(len(compact))/float64(len(page)), "ratio")
 	})

@@ -15,6 +15,10 @@ const recentLayoutCount = 4
 // PageBuilder appends rows to a caller's buffer. The page starts at the
 // buffer's length at Reset.
 type PageBuilder struct {
+	// PermitsSections lets StartSection add rows in compact form. Only AppendCompactPage can
+	// read such a page. Reset does not change this field.
+	PermitsSections bool
+
 	buffer   []byte
 	start    int
 	rowCount int
@@ -23,8 +27,10 @@ type PageBuilder struct {
 	layoutCount int
 	resumeKey   []byte
 	reducer     Reducer
-	// reducedBytes is about the size that the reducer's rows would have in the page.
-	reducedBytes int
+	// omittedBytes is what the rows of sections, or about what those of a reducer, would add to a plain page.
+	omittedBytes int
+	// sections has the start and the end of each section, as offsets in the page.
+	sections [][2]int
 }
 
 // Reducer summarizes the rows of a page, which then holds the summaries in their place.
@@ -34,8 +40,8 @@ type Reducer interface {
 	ReduceRow(buffer, key, value []byte) []byte
 }
 
-// layoutLocation holds offsets in the buffer: of the layout's length prefix,
-// and of its bytes.
+// layoutLocation holds the offset of the layout's length prefix in the plain page,
+// and those of its bytes in the buffer.
 type layoutLocation struct{ prefix, start, end int }
 
 // Reset starts a page at the end of buffer.
@@ -45,7 +51,7 @@ func (p *PageBuilder) Reset(buffer []byte) { p.ResetWithReducer(buffer, nil) }
 // AppendRow, ReduceRow and ExtendPage may add to such a page.
 func (p *PageBuilder) ResetWithReducer(buffer []byte, reducer Reducer) {
 	p.buffer, p.start, p.rowCount, p.layoutCount = buffer, len(buffer), 0, 0
-	p.reducer, p.reducedBytes = reducer, 0
+	p.reducer, p.omittedBytes, p.sections = reducer, 0, p.sections[:0]
 }
 
 // HasReducer reports whether the page holds summaries instead of rows.
@@ -57,14 +63,14 @@ func (p *PageBuilder) GetReducer() Reducer { return p.reducer }
 // ExtendPage takes the result of appending rowCount records, or their summaries, to GetBuffer.
 // reducedBytes is the size that summarized rows count for.
 func (p *PageBuilder) ExtendPage(buffer []byte, rowCount, reducedBytes int) {
-	p.buffer, p.rowCount, p.reducedBytes = buffer, p.rowCount+rowCount, p.reducedBytes+reducedBytes
+	p.buffer, p.rowCount, p.omittedBytes = buffer, p.rowCount+rowCount, p.omittedBytes+reducedBytes
 }
 
 // ReduceRow passes a row's key and the value of its first cell to the page's Reducer.
 func (p *PageBuilder) ReduceRow(key, value []byte) {
 	const recordHeaderBytes = 10
 	p.buffer = p.reducer.ReduceRow(p.buffer, key, value)
-	p.reducedBytes += recordHeaderBytes + len(key) + len(value)
+	p.omittedBytes += recordHeaderBytes + len(key) + len(value)
 	p.rowCount++
 }
 
@@ -76,7 +82,7 @@ func (p *PageBuilder) GetPage() []byte { return p.buffer[p.start:] }
 
 // GetSize returns the length of the page in bytes. Reduced rows count too, so that a
 // limit on the size still bounds the work.
-func (p *PageBuilder) GetSize() int { return len(p.buffer) - p.start + p.reducedBytes }
+func (p *PageBuilder) GetSize() int { return len(p.buffer) - p.start + p.omittedBytes }
 
 // GetRowCount returns the number of rows in the page.
 func (p *PageBuilder) GetRowCount() int { return p.rowCount }
@@ -118,14 +124,14 @@ func (p *PageBuilder) SetLayout(layout []byte) {
 			continue
 		}
 		if index > 0 {
-			p.buffer = binary.AppendUvarint(append(p.buffer, layoutSwitchTag), uint64(known.prefix-p.start))
+			p.buffer = binary.AppendUvarint(append(p.buffer, layoutSwitchTag), uint64(known.prefix))
 			copy(p.layouts[1:], p.layouts[:index])
 			p.layouts[0] = known
 		}
 		return
 	}
 	p.buffer = append(p.buffer, layoutSwitchTag, 0)
-	prefix := len(p.buffer)
+	prefix := p.GetSize()
 	p.buffer = AppendBytes(p.buffer, layout)
 	copy(p.layouts[1:], p.layouts[:min(p.layoutCount, recentLayoutCount-1)])
 	p.layouts[0] = layoutLocation{prefix: prefix, start: len(p.buffer) - len(layout), end: len(p.buffer)}

@@ -8,61 +8,59 @@ import "runtime"
 const (
 	// A segment is the nodes after one that is in segmentLevel, up to the next: 256 on average.
 	segmentLevel = 4
+	// maxPrefetchedCount bounds the links of a segment that are followed.
+	maxPrefetchedCount = 1024
 	// maxAdjacentDistance is the difference of addresses up to which the hardware prefetches.
 	maxAdjacentDistance = 64
 )
 
 // link is a node, and the level in which its predecessor refers to it.
 type link struct {
-	target address
+	target *node
 	level  uint16
 }
 
-// prefetcher is the scratch memory of prefetchSegment.
-type prefetcher struct {
-	links, nextLinks []link
-	versions         []address
-}
-
 // prefetchSegment loads the segment after boundary or, in reverse, the one before it.
-func (p *prefetcher) prefetchSegment(table *Memtable, boundary *node, isReverse bool) {
+func (m *Memtable) prefetchSegment(boundary *node, isReverse bool) {
 	if boundary.getLink(0).Load()-boundary.previous.Load() <= maxAdjacentDistance {
 		return
 	}
 	if isReverse {
 		var path [maxHeight]address
-		if table.rows.findNeighbors(boundary.getKey(), &path); path[segmentLevel] == 0 {
+		if m.rows.findNeighbors(boundary.getKey(), &path); path[segmentLevel] == 0 {
 			return
 		}
-		boundary = table.rows.getNode(path[segmentLevel])
+		boundary = m.rows.getNode(path[segmentLevel])
 	}
-	p.nextLinks, p.versions = appendLinks(p.nextLinks[:0], boundary, segmentLevel), p.versions[:0]
-	for len(p.nextLinks)+len(p.versions) > 0 {
-		p.links, p.nextLinks = p.nextLinks, p.links[:0]
-		// These two loops have no branch that could be mispredicted.
-		var sum byte
-		for _, current := range p.links {
-			key := table.rows.getNode(current.target).getKey()
-			sum += key[len(key)-1]
+	// The loops that load have few instructions, and no branch that could be mispredicted.
+	var sum byte
+	links, versions := m.rows.appendLinks(make([]link, 0, maxPrefetchedCount), boundary, segmentLevel), make([]*version, 0, maxPrefetchedCount)
+	for start := 0; start < len(links); {
+		round := links[start:]
+		start = len(links)
+		for _, current := range round {
+			sum += byte(current.target.height)
 		}
-		for _, location := range p.versions {
-			memory := table.getVersion(location).getMemory()
-			sum += memory[len(memory)/2] + memory[len(memory)-1]
-		}
-		runtime.KeepAlive(sum)
-		p.versions = p.versions[:0]
-		for _, current := range p.links {
+		for _, current := range round {
 			// A higher node is reached in its own top level.
-			if target := table.rows.getNode(current.target); target.height == current.level+1 {
-				p.nextLinks, p.versions = appendLinks(p.nextLinks, target, target.height), append(p.versions, address(target.newestVersion.Load()))
+			if target := current.target; target.height == current.level+1 && len(links)+maxHeight <= cap(links) {
+				links, versions = m.rows.appendLinks(links, target, target.height), append(versions, m.getVersion(address(target.newestVersion.Load())))
 			}
 		}
 	}
+	for _, current := range versions {
+		sum += byte(current.timestamp) + byte(current.flags)
+	}
+	for _, current := range versions {
+		memory := current.getMemory()
+		sum += memory[len(memory)-1]
+	}
+	runtime.KeepAlive(sum)
 }
 
-func appendLinks(links []link, source *node, levelCount uint16) []link {
+func (s *skiplist) appendLinks(links []link, source *node, levelCount uint16) []link {
 	for level := range levelCount {
-		if target := address(source.getLink(int(level)).Load()); target != 0 {
+		if target := s.getNext(source, int(level)); target != nil {
 			links = append(links, link{target, level})
 		}
 	}

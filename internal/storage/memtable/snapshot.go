@@ -14,7 +14,6 @@ type Snapshot struct {
 	readPoint       int64
 	rangeTombstones *rangeTombstones
 	iterator        iterator
-	prefetcher      prefetcher
 }
 
 // Reset makes s the snapshot of table at readPoint.
@@ -117,7 +116,7 @@ func (i *iterator) Close() { *i = iterator{} }
 
 func (i *iterator) advanceNode() {
 	if i.node.height > segmentLevel && i.isLong {
-		i.snapshot.prefetcher.prefetchSegment(i.snapshot.table, i.node, i.isReverse)
+		i.snapshot.table.prefetchSegment(i.node, i.isReverse)
 	}
 	if rows := &i.snapshot.table.rows; i.isReverse {
 		i.node = rows.getPrevious(i.node)

@@ -95,6 +95,11 @@ func (r *readingSet) newStore(t require.TestingT) *store {
 	return files
 }
 
+var (
+	codec   row.PageCodec
+	compact []byte
+)
+
 // readPages reads all rows in pages of the client's size, and returns their number.
 func (s *store) readPages(selection *row.Selection, reduction *aggregate.Query, reverse bool, page *row.PageBuilder) (rowCount int) {
 	query, keys := s.newQuery(selection), row.Range{}
@@ -105,6 +110,9 @@ func (s *store) readPages(selection *row.Selection, reduction *aggregate.Query, 
 		}
 		resumeKey, isLastPage, err := s.reader.Scan(query, keys, reverse, merge.Limits{Bytes: 512 << 10}, page)
 		require.NoError(s.t, err)
+		if page.PermitsSections {
+			compact, _ = codec.AppendCompactPage(compact[:0], page)
+		}
 		if isEnd = isLastPage; reverse {
 			keys.End = page.CopyResumeKey(resumeKey)
 		} else {
@@ -164,6 +172,9 @@ func BenchmarkReadings(b *testing.B) {
 			measure("count", &row.Selection{KeysOnly: true}, &aggregate.Query{}, false)
 			measure("scan", nil, nil, false)
 			measure("reverse", nil, nil, true)
+			page.PermitsSections = true
+			measure("remote", nil, nil, false)
+			page.PermitsSections = false
 			lastSeconds := int64(firstReadingSeconds + 900*set.fileCount*set.readingCount)
 			measure("last hour", &row.Selection{TimeRange: row.TimeRange{Start: (lastSeconds - 3600) * 1e6}}, nil, false)
 		})

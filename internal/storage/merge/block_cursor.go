@@ -24,6 +24,8 @@ type blockCursor struct {
 	// The other fields describe the plannedGeneration of block, under the rules of the scan.
 	plannedGeneration uint64
 	vectors           columnar.Vectors
+	// layout names the selected columns.
+	layout []byte
 	// verdicts is empty if every row has verdictSelected.
 	verdicts []verdict
 	scratch  []int64
@@ -85,6 +87,7 @@ func (b *blockCursor) planBlock(combiner *Combiner) {
 		}
 	}
 	b.vectors.Reset(block, columnSet)
+	b.layout = block.AppendLayout(b.layout[:0], columnSet)
 	if !isRetained || !hasDenseColumn || !block.HasUniformState() || b.judgeState(block.GetState(0), combiner) != 0 {
 		b.judgeRows(combiner, &minTimestamps, isRetained)
 	}
@@ -210,6 +213,14 @@ func (b *blockCursor) decodeDelta(combiner *Combiner) *row.Delta {
 	b.planBlock(combiner)
 	b.deltaBytes = b.vectors.DecodeDelta(b.deltaBytes[:0], b.index, &b.delta)
 	return &b.delta
+}
+
+// isOverwritten is the Combiner's method of that name for the current row.
+func (b *blockCursor) isOverwritten(combiner *Combiner, minTimestamp int64, plan *layoutPlan) bool {
+	b.planBlock(combiner)
+	state := b.block.GetState(b.index)
+	return columnar.IsPlainState(state) && row.Flags(state)&row.MultiTimestamp == 0 && combiner.returnsOneVersion(plan) &&
+		string(b.layout) == string(plan.keptLayout) && b.block.GetRowTimestamp(b.index) <= minTimestamp
 }
 
 // releaseCursor returns b to the pool.

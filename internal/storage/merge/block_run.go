@@ -13,7 +13,7 @@ type RunReducer interface {
 
 const (
 	// recordWindowRowCount keeps the vectors of a RowDecoder in the processor's cache.
-	recordWindowRowCount = 128
+	recordWindowRowCount = 256
 	// maxRunBytes bounds what a run adds to a page before its memory is charged.
 	maxRunBytes = 32 << 10
 	// reducedRowBytes is the size that a row of a run counts for in a reduced page. Such a page
@@ -65,7 +65,7 @@ func (m *merger) getRunBoundary() []byte {
 	}
 }
 
-// measureBlockRun returns the number of rows of the winner's block that precede getRunBoundary.
+// measureBlockRun returns a number of rows of the winner's block that precede getRunBoundary. It is zero only if none does.
 func (m *merger) measureBlockRun() int {
 	current := m.winner.inBlock
 	rowCount := (current.endIndex - current.index) * m.step
@@ -73,11 +73,11 @@ func (m *merger) measureBlockRun() int {
 	if len(boundary) == 0 {
 		return rowCount
 	}
-	index, _ := current.block.Search(boundary)
 	if m.isReverse() {
-		index--
+		index, _ := current.block.Search(boundary)
+		return min(rowCount, current.index+1-index)
 	}
-	return min(rowCount, (index-current.index)*m.step)
+	return min(rowCount, current.block.SearchForward(current.index, boundary)-current.index)
 }
 
 // appendRun appends up to maxRowCount rows of the winner's block from index on, and returns their number.
@@ -108,8 +108,15 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 			r.layout, pageColumnSet = current.block.AppendLayout(r.layout[:0], columnSet), columnSet
 			page.SetLayout(r.layout)
 		}
-		buffer, addedCount := records.AppendRecords(page.GetBuffer(), index, step, maxRowCount-rowCount, endSize-page.GetSize())
-		page.ExtendPage(buffer, addedCount, 0)
+		var addedCount int
+		if page.PermitsSections {
+			addedCount = records.AppendSection(page, index, step, maxRowCount-rowCount, endSize-page.GetSize())
+		}
+		if addedCount == 0 {
+			var buffer []byte
+			buffer, addedCount = records.AppendRecords(page.GetBuffer(), index, step, maxRowCount-rowCount, endSize-page.GetSize())
+			page.ExtendPage(buffer, addedCount, 0)
+		}
 		index, rowCount = index+addedCount*step, rowCount+addedCount
 	}
 	return rowCount

@@ -106,6 +106,10 @@ func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
 			isComplete = older.getEntry().flags&byte(row.Complete) != 0
 			m.stats.SkippedCount++
 			err = m.advanceWinner(1)
+		case older.isInBlock && !m.isWinnerHidden() && older.inBlock.isOverwritten(c.combiner, minTimestamp, c.plan):
+			isComplete = row.Flags(older.inBlock.block.GetState(older.inBlock.index))&row.Complete != 0
+			m.stats.SkippedCount++
+			err = m.advanceWinner(1)
 		default:
 			m.deltas, m.entryCount = append(m.deltas, row.Delta{Row: row.Row{Layout: c.layout}, Flags: row.Flags(flags)}), 1
 			m.deltas[0].DecodeRecord(record)

@@ -24,6 +24,7 @@ type store struct {
 	blockBytes int
 	// selectsBestCodec is set for files as a server writes them.
 	selectsBestCodec bool
+	permitsSections  bool
 	// maxTailCount limits the oldest files that a query describes together.
 	maxTailCount int
 	cache        *blockcache.Cache
@@ -108,7 +109,7 @@ func (s *store) getRows(key string, selection *row.Selection) []string {
 }
 
 func (s *store) scanPage(keys row.Range, reverse bool, limits merge.Limits, selection *row.Selection) (rows []string, resumeKey []byte) {
-	var page row.PageBuilder
+	page := row.PageBuilder{PermitsSections: s.permitsSections}
 	resumeKey, isEnd, err := s.reader.Scan(s.newQuery(selection), keys, reverse, limits, &page)
 	require.NoError(s.t, err)
 	require.Equal(s.t, isEnd, resumeKey == nil)
@@ -140,7 +141,16 @@ func (s *store) scanRows(keys row.Range, reverse bool, limits merge.Limits, sele
 func (s *store) formatPage(page *row.PageBuilder) []string {
 	var rows []string
 	var reader row.PageReader
-	for reader.Reset(page.GetPage()); reader.Next(); {
+	plain := page.GetPage()
+	if page.HasSections() {
+		var codec row.PageCodec
+		compact, isComplete := codec.AppendCompactPage(nil, page)
+		require.True(s.t, isComplete)
+		var err error
+		plain, err = codec.ExpandPage(nil, compact, page.GetSize())
+		require.NoError(s.t, err)
+	}
+	for reader.Reset(plain); reader.Next(); {
 		cells, err := reader.Row.AppendCells(nil)
 		require.NoError(s.t, err)
 		// A digest depends on this, and a lower timestamp would be that of a cell that is not selected.

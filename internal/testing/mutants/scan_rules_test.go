@@ -1,0 +1,217 @@
+package mutants_test
+
+func init() { mutants = append(mutants, scanMutants...) }
+
+// scanMutants remove one condition of a fast path each.
+var scanMutants = []mutant{
+	{
+		"scan: time range, only the oldest sources are omitted below it",
+		"storage/merge/time_range.go", "current.isPassive = current.properties.Timestamps.Max < needed.Min ||", "current.neededTimestamps.Min = needed.Min\n\t\tcurrent.isPassive = current.properties.Timestamps.Max < needed.Min ||",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: time range, a source above it can push out a selected version",
+		"storage/merge/time_range.go", ".Timestamps.Max < needed.Min {", ".Timestamps.Max < needed.Min || len(m.cursors) > 0 && selected.End > 0 && m.cursors[len(m.cursors)-1].properties.Timestamps.Min >= selected.End {",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: time range, one of several suppliers keeps its blocks above it",
+		"storage/merge/time_range.go", "\tcase 1:", "\tdefault:",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: time range, a passive source is read at a supplier's key",
+		"storage/merge/merger.go", "!bytes.Equal(key, supplierKey) {", "bytes.Equal(key, supplierKey) {\n\t\t\t\t_ = m.moveWinner(nil, nil)\n\t\t\t\tcontinue\n\t\t\t} else {",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: time range, a passive source at a bound is opened there",
+		"storage/merge/merger.go", "boundary = m.getBoundaryBefore(m.winner.key)", "_ = m.moveWinner(nil, nil)\n\t\treturn nil",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: time range, a row with several timestamps is combined",
+		"storage/merge/time_range.go", " || delta.Flags&row.MultiTimestamp != 0", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: time range, a memtable's bound covers every cell",
+		"storage/memtable/memtable.go", "maxTimestamp = max(maxTimestamp, cells.Cell.Timestamp)", "_ = cells.Cell",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: time range, a group's bounds cover every file",
+		"storage/merge/group.go", "max(properties.Timestamps.Max, member.Timestamps.Max)", "member.Timestamps.Max",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, it ends at a range tombstone",
+		"storage/merge/block_run.go", "case key == nil || m.hasReached(key, m.nextBoundary):", "case key == nil:",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, it ends before a patch in reverse",
+		"storage/merge/block_run.go", "return m.getBoundaryBefore(key)", "return key",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, it ends before a patch",
+		"protocol/columnar/vectors.go", "(number-run.First-1)/run.Step + 1", "(number-run.First)/run.Step + 1",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, it ends at the bounds of a split file",
+		"storage/merge/block_cursor.go", "block, index+entryCount*m.step", "block, max(-1, min(index+(entryCount+1)*m.step, block.GetCount()))",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a block below the time range is judged by row",
+		"storage/merge/block_cursor.go", "selected.Contains(block.MinTimestamp) && ", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a block above the time range is judged by row",
+		"storage/merge/block_cursor.go", " && selected.Contains(block.MaxTimestamp)", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a block with an expired cell is judged by row",
+		"storage/merge/block_cursor.go", "isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, an expired cell is combined",
+		"storage/merge/block_cursor.go", "case timestamp < minTimestamps[position]:", "case false:",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a row without a selected cell is omitted",
+		"storage/merge/block_cursor.go", "hasDenseColumn || column.HasOnlyNumbers()", "true",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a row that is not plain is combined",
+		"storage/merge/block_cursor.go", "!columnar.IsPlainState(state) || hasForeignTimestamp", "hasForeignTimestamp",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a record has no timestamp of an unselected cell",
+		"storage/merge/block_cursor.go", "!b.vectors.HasAllColumns() && ", "false && ",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a column with its own timestamps is judged",
+		"storage/merge/block_cursor.go", " && column.HasRowTimestamps()", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a column with its own TTL is judged",
+		"storage/merge/block_cursor.go", "minTimestamps[position] == minTimestamps[bits.TrailingZeros64(b.vectors.ColumnSet)]", "bits.UintSize > 0",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, each block is planned",
+		"storage/merge/block_cursor.go", " && b.plannedGeneration == block.Generation", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, values are omitted on request",
+		"storage/merge/scan.go", "AccessScan && !selection.ReducesCells()", "AccessScan",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: patch, it does not replace a newer version",
+		"storage/merge/block_cursor.go", " && b.block.GetRowTimestamp(b.index) <= minTimestamp", " && minTimestamp >= 0",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: patch, it replaces only its own columns",
+		"storage/merge/block_cursor.go", "string(b.layout) == string(plan.keptLayout) && ", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: patch, older versions remain",
+		"storage/merge/block_cursor.go", " && combiner.returnsOneVersion(plan)", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: patch, a row with several timestamps is combined",
+		"storage/merge/block_cursor.go", " && row.Flags(state)&row.MultiTimestamp == 0", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: patch, a row with several timestamps is decoded whole",
+		"protocol/columnar/vectors.go", " || row.Flags(state)&row.MultiTimestamp != 0", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: patch, two selected versions need both rows",
+		"storage/merge/plan.go", "c.selection.MaxVersions == 1", "c.selection.MaxVersions >= 1",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: unflushed run, it ends before another source's key",
+		"storage/merge/copier.go", "!m.hasReached(delta.Key, boundary) && ", "(isCopied || !m.hasReached(delta.Key, boundary)) && ",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: unflushed run, an expired cell is combined",
+		"storage/merge/copier.go", " && delta.MinTimestamp >= c.minTimestamp", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a sum that may overflow is added by value",
+		"protocol/aggregate/group.go", "lowest < -maxSummedNumber || highest > maxSummedNumber", "false",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a sum has the scale of its values",
+		"protocol/aggregate/group.go", "scale := int(format.MinScale)", "scale := int(format.Scale)",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, an exception is parsed",
+		"protocol/aggregate/reducer.go", "hasNumbers && column.HasOnlyNumbers()", "hasNumbers",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a short integer is refused",
+		"protocol/aggregate/query.go", " && format.Length == 8", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a period ends before its boundary",
+		"protocol/aggregate/period.go", "\t\tlastTime--", "\t\t_ = lastTime",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a period ends at a change of the offset",
+		"protocol/aggregate/period.go", " && start+length <= n.zoneEndSeconds", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a group ends within a suffix",
+		"protocol/aggregate/reducer.go", "prefixLength <= len(r.key)-run.Format.GetLength() && ", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a group ends with its run",
+		"protocol/aggregate/reducer.go", " && run.End >= end", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: section, a page with one takes no large row",
+		"storage/merge/reader.go", "return errRowTooLarge // The page ends before it.", "_ = size",
+		"storage/merge", "SectionsExpand",
+	},
+	{
+		"scan: section, a page with a large row takes none",
+		"storage/merge/reader.go", "page.PermitsSections = false", "",
+		"storage/merge", "SectionsExpand",
+	},
+	{
+		"scan: section, it has only integers of 8 bytes",
+		"protocol/columnar/planes.go", " || !d.hasOnlyWords", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+}
