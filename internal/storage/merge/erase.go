@@ -5,16 +5,15 @@ import (
 	"context"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
+// eraser is the result of NewEraser.
 type eraser struct {
-	ctx    context.Context
-	newer  []Source
-	output Output
-	lookup Request
-	// deltas has the tombstones of newer for the current row.
-	deltas   []row.Delta
+	ctx      context.Context
+	newer    *Deletions
+	output   Output
 	combiner Combiner
 	// remainder is what stays of the current row.
 	remainder row.Delta
@@ -28,42 +27,37 @@ type eraser struct {
 // newest first, and may lack any of the sources that are newer than the inputs.
 func NewEraser(ctx context.Context, newer, older []Source, retention Retention, output Output) Output {
 	e := &eraser{
-		ctx: ctx, newer: newer, output: output, older: Query{Sources: older, Retention: Retention{Schema: retention.Schema}, MayBlock: true},
-		lookup: Request{Selection: &row.Selection{}, MayBlock: true, Access: AccessScan},
+		ctx: ctx, newer: NewDeletions(newer), output: output, older: Query{Sources: older, Retention: Retention{Schema: retention.Schema}, MayBlock: true},
 	}
-	e.combiner.setRules(retention, e.lookup.Selection)
+	e.combiner.setRules(retention, &row.Selection{})
 	return e
 }
 
-// IsDeleted reports whether a source of newer has a tombstone for the row with key, or replaces it.
-// lookup is the caller's, for reuse.
-func IsDeleted(newer []Source, lookup *Request, key []byte) (bool, error) {
-	tombstones, err := getTombstones(newer, lookup, key, nil)
-	return len(tombstones) > 0, err
-}
-
-// getTombstones appends the deltas of key that delete older cells, without their own cells.
-func getTombstones(sources []Source, lookup *Request, key []byte, deltas []row.Delta) ([]row.Delta, error) {
-	lookup.SetKey(key)
-	deltas, _, err := getDeltas(sources, lookup, deltas, nil)
-	for index, delta := range deltas {
-		deltas[index] = row.Delta{Row: row.Row{Key: key}, Flags: delta.Flags & row.Complete, Tombstones: delta.Tombstones}
+// CopyBlock implements BlockOutput.
+func (e *eraser) CopyBlock(block *columnar.Block) (bool, error) {
+	output, takesBlocks := e.output.(BlockOutput)
+	if !takesBlocks {
+		return false, nil
 	}
-	return slices.DeleteFunc(deltas, func(delta row.Delta) bool { return delta.Flags == 0 && len(delta.Tombstones) == 0 }), err
+	if isTouched, err := e.newer.MayTouchBlock(block); isTouched || err != nil {
+		return false, err
+	}
+	return output.CopyBlock(block)
 }
 
-func (e *eraser) Add(delta *row.Delta) (err error) {
-	if e.deltas, err = getTombstones(e.newer, &e.lookup, delta.Key, e.deltas[:0]); err != nil {
+func (e *eraser) Add(delta *row.Delta) error {
+	tombstones, err := e.newer.GetTombstones(delta.Key)
+	if err != nil {
 		return err
 	}
-	if endsWithComplete(e.deltas) {
+	if endsWithComplete(tombstones) {
 		e.SkipRow()
 		return nil
 	}
 	remainder := &e.remainder
 	*remainder = *delta
-	if len(e.deltas) > 0 {
-		combined, err := e.combiner.streamDeltas(append(e.deltas, *delta), false)
+	if len(tombstones) > 0 {
+		combined, err := e.combiner.streamDeltas(append(tombstones, *delta), false)
 		if err != nil {
 			return err
 		}

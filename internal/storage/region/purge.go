@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
@@ -74,10 +75,7 @@ func (j *job) isUntouchedByPurge(set *sourceSet, inputs compaction.Interval) boo
 	if inputs.End-inputs.Start > 1 || !reference.AwaitsPurge || compaction.HasDeletions(reference) || reference.PrecedesSchemaChange || reference.IsMarkedForCompaction {
 		return false
 	}
-	detector := &deletionDetector{
-		pacer: output{job: j}, newer: set.listDeletingSources(inputs.End),
-		lookup: merge.Request{Selection: &row.Selection{}, MayBlock: true, Access: merge.AccessScan},
-	}
+	detector := &deletionDetector{pacer: output{job: j}, newer: merge.NewDeletions(set.listDeletingSources(inputs.End))}
 	return merge.Compact(j.ctx, set.listFileSources(inputs.Start, inputs.End), nil, merge.Retention{Schema: set.schema}, detector) == nil
 }
 
@@ -85,18 +83,24 @@ var errRowDeleted = errors.New("a newer file deletes cells of the row")
 
 // deletionDetector is a merge.Output that fails at the first row for which newer has a tombstone.
 type deletionDetector struct {
-	pacer  output
-	newer  []merge.Source
-	lookup merge.Request
+	pacer output
+	newer *merge.Deletions
 }
 
 func (d *deletionDetector) Add(delta *row.Delta) error {
 	d.pacer.paceBytes(delta.GetSize())
-	isDeleted, err := merge.IsDeleted(d.newer, &d.lookup, delta.Key)
-	if isDeleted {
+	tombstones, err := d.newer.GetTombstones(delta.Key)
+	if len(tombstones) > 0 {
 		return errRowDeleted
 	}
 	return err
+}
+
+// CopyBlock implements merge.BlockOutput.
+func (d *deletionDetector) CopyBlock(block *columnar.Block) (bool, error) {
+	d.pacer.paceBytes(len(block.GetEncoding()))
+	isTouched, err := d.newer.MayTouchBlock(block)
+	return !isTouched, err
 }
 
 func (*deletionDetector) SetRangeTombstones([]row.Range) {}

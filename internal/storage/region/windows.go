@@ -3,6 +3,7 @@ package region
 import (
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
@@ -75,6 +76,18 @@ func (c rowCutter) Add(delta *row.Delta) error {
 		return c.older.Add(delta)
 	}
 	return c.newer.Add(delta)
+}
+
+// CopyBlock implements merge.BlockOutput.
+func (c rowCutter) CopyBlock(block *columnar.Block) (bool, error) {
+	switch {
+	case block.MaxTimestamp < c.cutTimestamp:
+		return c.older.CopyBlock(block)
+	case block.MinTimestamp >= c.cutTimestamp:
+		return c.newer.CopyBlock(block)
+	default:
+		return false, nil
+	}
 }
 
 func (c rowCutter) SetRangeTombstones(tombstones []row.Range) { c.older.SetRangeTombstones(tombstones) }

@@ -321,3 +321,31 @@ func TestScanOfOneMeterOpensOnlyTheWindowsOfItsReadings(t *testing.T) {
 		}
 	})
 }
+
+// TestPurgeRemovesOneRowAmongCopiedBlocks has regular rows, which a compaction stores in columnar blocks.
+func TestPurgeRemovesOneRowAmongCopiedBlocks(t *testing.T) {
+	const readingCount = 3000
+	for name, deletion := range listDeletions() {
+		t.Run(name, func(t *testing.T) {
+			runWithRegion(t, windowConfig, &pb.Family{MaxVersions: 1}, func(h *harness) {
+				for index := range 3 * readingCount {
+					h.applyOperations(formatReadingKey(index/readingCount, index%readingCount), setCell("q", fmt.Sprint(index)), setCell("small", "v"))
+				}
+				h.compactRegion()
+				h.clock.AddDuration(windowDuration)
+				key := formatReadingKey(1, readingCount/2)
+				deletion.apply(h, key)
+				h.applyOperations(formatReadingKey(0, readingCount), setCell("q", "later"))
+				h.flushRegion()
+				h.clock.AddDuration(compaction.MaxObsoleteAge)
+				h.runScheduler(time.Second)
+				require.Equal(h.t, 2, h.getFileCount())
+				require.Equal(h.t, deletion.expectedValues, h.getValues(key))
+				// Without the newer file, a cell that the purge has missed would appear.
+				require.NoError(h.t, h.region.UpdateManifest(h.t.Context(), func(manifest *pb.Manifest) { manifest.Files = manifest.Files[:1] }))
+				require.Contains(h.t, []string{"", "v"}, h.getValues(key))
+				require.GreaterOrEqual(h.t, len(listKeys(h.t, h.region)), 3*readingCount-1)
+			})
+		})
+	}
+}

@@ -59,6 +59,16 @@ var windowMutants = []mutant{
 		"storage/region", "FileOfManyWindowsIsCut",
 	},
 	{
+		"windows: a purge copies no block with a deleted row",
+		"storage/merge/deletions.go", "block.Search(delta.Key); isFound {", "block.Search(delta.Key); isFound && false {",
+		"storage/region", "PurgeRemovesOneRowAmongCopiedBlocks",
+	},
+	{
+		"windows: a purge copies no block that a range tombstone touches",
+		"storage/merge/deletions.go", "bytes.Compare(tombstones[index].Start, keys.End) < 0", "false",
+		"storage/region", "PurgeRemovesOneRowAmongCopiedBlocks",
+	},
+	{
 		"windows: a purge rewrites a file at its own position",
 		"storage/region/compact.go", "slices.Replace(manifest.Files, inputs.Start, inputs.End, files...)", "append(slices.Delete(manifest.Files, inputs.Start, inputs.End), files...)",
 		"storage/region", "PurgeRewritesOnlyTouchedWindows",
