@@ -67,7 +67,10 @@ func probeDirectIO(disk vfs.FS, path string) (err error) {
 // claimDataDirectory writes the identity into a new directory, and checks it
 // in a used one. It returns the identity of the disk.
 func (s *Server) claimDataDirectory(ctx context.Context, clusterID uint64) (logstore.DiskIdentity, error) {
-	disk, directory := s.config.FS, s.config.DataDirectory
+	if err := s.checkJournalLocation(clusterID); err != nil {
+		return logstore.DiskIdentity{}, err
+	}
+	disk, directory := s.config.FS, s.config.getJournalDirectory()
 	path := filepath.Join(directory, identityFileName)
 	claimed := identity{Version: identityVersion, ClusterID: clusterID, ServerName: s.config.Record.Name}
 	stored, err := readDiskIdentity(disk, path, claimed)

@@ -33,7 +33,7 @@ const (
 func (config *Config) setLogLimits() {
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, uint64(min(max(config.EngineBytes*logMemoryPercent/100, smallLogBytes), largeLogBytes)))
 	// An error leaves the defaults: a server with a failing disk must start.
-	space, _ := config.FS.GetSpace(config.DataDirectory)
+	space, _ := config.FS.GetSpace(config.getJournalDirectory())
 	if limitBytes := uint64(max(space.CapacityBytes/logCapacityDivisor, minLogBytes)); space.CapacityBytes > 0 && limitBytes < config.MaxLogBytes {
 		config.MaxLogBytes = limitBytes
 		config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, min(limitBytes, smallLogBytes)/32)
@@ -103,7 +103,7 @@ func (s *Server) publishDiskState(ctx context.Context) {
 	for {
 		changed := s.changed.WatchNext()
 		state, record := s.files.GetDiskState(), s.GetCatalog().GetServer(s.serverID)
-		hasFailedDisk := s.diskProbe.GetImpairment() != ""
+		hasFailedDisk := s.getDiskImpairment() != ""
 		if record.GetProcessId() == s.processID && (record.GetDiskState() != state || record.GetHasFailedDisk() != hasFailedDisk) {
 			err := s.metastore.UpdateServer(ctx, s.serverID, func(stored *pb.Server) error {
 				if stored.ProcessId != s.processID {

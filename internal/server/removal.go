@@ -36,8 +36,7 @@ func (s *Server) eraseIfRemoved() {
 		return
 	}
 	var failures error
-	for _, name := range []string{logDirectoryName, filesDirectoryName} {
-		directory := filepath.Join(s.config.DataDirectory, name)
+	for _, directory := range []string{s.config.getLogDirectory(), filepath.Join(s.config.DataDirectory, filesDirectoryName)} {
 		fileNames, err := s.config.FS.ListDirectory(directory)
 		for _, fileName := range fileNames {
 			err = cmp.Or(err, s.config.FS.RemoveFile(filepath.Join(directory, fileName)))

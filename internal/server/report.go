@@ -73,9 +73,9 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 // getImpairment says why the server cannot make progress, or returns "".
 func (s *Server) getImpairment(n *incarnation) string {
 	if n.checkLogSpace() != nil { // No other owner could write either, and a failover could block reads.
-		return s.diskProbe.GetImpairment()
+		return s.getDiskImpairment()
 	}
-	return cmp.Or(n.log.GetHealth().Impairment, s.engine.GetImpairment(), s.files.GetImpairment(), s.diskProbe.GetImpairment())
+	return cmp.Or(n.log.GetHealth().Impairment, s.engine.GetImpairment(), s.files.GetImpairment(), s.getDiskImpairment())
 }
 
 // getLinkImpairment returns a description if every write of the server passes

@@ -55,6 +55,8 @@ type Config struct {
 	ClientListenAddress string
 	PeerListenAddress   string
 	DataDirectory       string
+	// JournalDirectory, unless empty, has the copies of logs in place of DataDirectory.
+	JournalDirectory string
 	// EngineBytes bounds the block cache and the memtables together.
 	EngineBytes int64
 	// Budget bounds the requests in progress; nil is the default.
@@ -144,7 +146,7 @@ type Server struct {
 	// changed fires when the catalog, the incarnation or its regions change.
 	changed changeBroadcast
 
-	diskProbe diskprobe.Probe
+	diskProbe, journalProbe diskprobe.Probe
 
 	// isRemoving follows the last record of the server that the catalog had. Close sets isRemoved.
 	isRemoving atomic.Bool

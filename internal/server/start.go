@@ -74,6 +74,9 @@ func (s *Server) startComponents(ctx context.Context) error {
 		return err
 	}
 	s.addCleanup(func() { lock.Close() })
+	if err := s.lockJournalDirectory(); err != nil {
+		return err
+	}
 	s.addCleanup(s.eraseIfRemoved)
 	s.loadStoredClusterID()
 	s.config.setLogLimits()
@@ -210,7 +213,7 @@ func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
 // because peers then send writes, and avoid a server that refuses them.
 func (s *Server) openLogStore(ctx context.Context, disk logstore.DiskIdentity) (err error) {
 	s.segments, err = logstore.Open(logstore.Config{
-		FS: s.config.FS, WakeupMode: s.config.WakeupMode, Directory: filepath.Join(s.config.DataDirectory, logDirectoryName),
+		FS: s.config.FS, WakeupMode: s.config.WakeupMode, Directory: s.config.getLogDirectory(),
 		Disk: disk,
 		SealLease: func(ctx context.Context, incarnation uint64, hasSurrendered bool) error {
 			s.recordTransition() // The tail's copy and the promotions follow, and must not queue behind requests.
@@ -281,6 +284,9 @@ func (s *Server) startTasks(first *incarnation) {
 	s.tasks.Go(func() { s.reportDeletions(ctx) })
 	s.tasks.Go(func() { s.publishDiskState(ctx) })
 	s.tasks.Go(func() { s.diskProbe.Run(ctx, s.config.FS, s.config.DataDirectory) })
+	if s.config.JournalDirectory != "" {
+		s.tasks.Go(func() { s.journalProbe.Run(ctx, s.config.FS, s.config.JournalDirectory) })
+	}
 	s.tasks.Go(func() { s.background.Run(ctx, s.files.NewProbe()) })
 	s.tasks.Go(func() { s.standbys.RunMaintenance(ctx) })
 	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })

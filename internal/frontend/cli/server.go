@@ -23,7 +23,7 @@ type serverFlags struct {
 	coordinators             []string
 	listen                   string
 	advertise, peerAdvertise string
-	rack                     string
+	rack, journalDirectory   string
 	memoryMiB                int64
 	bypassPageCache          bool
 }
@@ -43,6 +43,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&f.advertise, "advertise", "", "address at which clients reach --listen (default: --listen, with the host name for a wildcard)")
 	flags.StringVar(&f.peerAdvertise, "peer-advertise", "", "address at which nodes reach --peer-listen (default: likewise)")
 	flags.StringVar(&f.rack, "rack", "", "replicas are placed in distinct racks when possible")
+	flags.StringVar(&f.journalDirectory, "journal-dir", "", "directory for the journal, on a disk whose syncs do not wait for compactions (default: --data-dir)")
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.bypassPageCache, "bypass-page-cache", false, "keep files out of the page cache, so that the budget covers all caching")
 	return command
@@ -82,13 +83,14 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		},
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newServerBudget(), BypassPageCache: f.bypassPageCache,
-		GetCPUTime:    processors.GetCPUTime,
-		GetRunDelay:   processors.GetRunDelay,
-		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
-		ClientNetwork: process.credentials.NewClientNetwork(transport.ClientTCP),
-		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
-		Datagrams:     transport.UDP{},
-		FS:            vfs.OS{}, WakeupMode: wakeup.Poller, Clock: process.clock, Logger: process.logger, Supervision: process.prepareSupervision(),
+		JournalDirectory: f.journalDirectory,
+		GetCPUTime:       processors.GetCPUTime,
+		GetRunDelay:      processors.GetRunDelay,
+		OnJoining:        func(node *server.Server) { httpServer.openJoiningConsole(node) },
+		ClientNetwork:    process.credentials.NewClientNetwork(transport.ClientTCP),
+		PeerNetwork:      process.credentials.NewPeerNetwork(transport.TCP{}),
+		Datagrams:        transport.UDP{},
+		FS:               vfs.OS{}, WakeupMode: wakeup.Poller, Clock: process.clock, Logger: process.logger, Supervision: process.prepareSupervision(),
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,69 @@
+package server_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/server"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+func moveJournal(t *testing.T, disk vfs.FS, source, target string) {
+	names, err := disk.ListDirectory(source + "/log")
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	require.NoError(t, disk.CreateDirectory(target+"/log"))
+	for _, name := range names {
+		require.NoError(t, disk.RenameFile(filepath.Join(source, "log", name), filepath.Join(target, "log", name)))
+	}
+	require.NoError(t, disk.RenameFile(source+"/identity.json", target+"/identity.json"))
+	for _, directory := range []string{source, source + "/log", target, target + "/log"} {
+		require.NoError(t, disk.SyncDirectory(directory))
+	}
+}
+
+func TestUnflushedRowsSurviveTheMoveOfEveryJournal(t *testing.T) {
+	var journalDirectory string
+	configure := func(config *server.Config) { config.JournalDirectory = journalDirectory }
+	runCluster(t, memcluster.Options{ServerCount: 3, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+		names := []string{"server-1", "server-2", "server-3"}
+		requireRefusal := func(directory, expectedMessage string) {
+			journalDirectory = directory
+			f.SpawnServer(names[0])
+			require.ErrorContains(t, f.AwaitServer(names[0]), expectedMessage)
+			f.KillServer(names[0])
+		}
+		for _, move := range []struct{ source, target, flag, expectedRefusal string }{
+			{memcluster.DataDirectory, "/journal", "/journal", "first move its log/"},
+			{"/journal", memcluster.DataDirectory, "", "pass that as --journal-dir"},
+		} {
+			expectedRows := f.putRows(3, move.target)
+			for _, name := range names {
+				f.KillServer(name)
+			}
+			requireRefusal(memcluster.DataDirectory, "differ from --data-dir")
+			requireRefusal(move.flag, move.expectedRefusal)
+			for _, name := range names {
+				moveJournal(t, f.Disks[name], move.source, move.target)
+				f.StartServer(name)
+			}
+			require.Equal(t, expectedRows, f.scanTable())
+		}
+	})
+}
+
+func TestJournalDirectoryNeedsClusterVersion4(t *testing.T) {
+	configure := func(config *server.Config) {
+		if config.Record.Name == "added" {
+			config.JournalDirectory = "/journal"
+		}
+	}
+	runCluster(t, memcluster.Options{ClusterVersion: clusterversion.V3, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+		f.SpawnServer("added")
+		require.ErrorContains(t, f.AwaitServer("added"), "upgrade finalize")
+	})
+}
