@@ -6,7 +6,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-func (extensions) IssueRequestID(t *Table, ctx context.Context, key []byte) (_ row.RequestID, tableID uint64, _ error) {
+func (extensions) IssueRequestID(ctx context.Context, t *Table, key []byte) (_ row.RequestID, tableID uint64, _ error) {
 	found, err := t.findRoute(ctx, key)
 	return t.client.requestIDs.issueID(), found.target.TableID, t.wrapError("locate row", key, err)
 }

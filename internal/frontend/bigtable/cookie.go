@@ -134,7 +134,7 @@ func (s *Server) getCookie(ctx context.Context, table openedTable, sources []row
 	if err := s.checkWriteRight(ctx, table, sources[0].GetRowKey()); err != nil {
 		return cookie{}, err
 	}
-	firstID, tableID, err := extension.IssueRequestID(table.Table, ctx, sources[0].GetRowKey())
+	firstID, tableID, err := extension.IssueRequestID(ctx, table.Table, sources[0].GetRowKey())
 	if err != nil {
 		return cookie{}, err
 	}

@@ -75,7 +75,7 @@ var backupMutants = []mutant{
 	},
 	{
 		"a restore takes no attributes from a segment without last changes",
-		"frontend/backup/definition.go", "read == nil || !read.HasLastChanges", "read == nil",
+		"frontend/backup/definition.go", "read != nil && read.HasLastChanges", "read != nil",
 		"frontend/backup", "LaterSegmentDecides",
 	},
 	{

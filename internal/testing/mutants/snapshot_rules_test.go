@@ -106,7 +106,7 @@ var snapshotMutants = []mutant{
 	{
 		"a restored region opens at cluster time",
 		"coordinator/admin_restore.go", "parts[index].Manifest.AdvanceClock(table.GetRestoreTime(now))", "_ = now",
-		"coordinator", "RestoreShowsNoExpiredCell",
+		"frontend/pointintime", "RestoreDuringAFreezeReturnsNoCell",
 	},
 	{
 		"files that are restored under higher limits are rewritten",

@@ -39,6 +39,8 @@ type changeChecker struct {
 	model *changeModel
 	// checkedCount operations of the history have been compared with the changes.
 	checkedCount, snapshotCount int
+	// earlierLossCount losses were accepted before the snapshot of model, so they end none of its cursors.
+	earlierLossCount int64
 }
 
 // newChangeChecker returns nil for one seed in four, which tests a table without a retention.
@@ -82,7 +84,7 @@ func (c *changeChecker) startModel(ctx context.Context) error {
 	if err := c.table.Alter(ctx, client.TableChange{ChangeRetention: &c.retention}); err != nil {
 		return err
 	}
-	c.snapshotCount++
+	c.snapshotCount, c.earlierLossCount = c.snapshotCount+1, c.load.endedLossCount.Load()
 	name, administrator := fmt.Sprintf("%s-feed-%d-", c.load.options.Table, c.snapshotCount), c.load.administrator
 	if err := c.table.CreateSnapshot(ctx, name); err != nil {
 		return err
@@ -113,7 +115,7 @@ func (c *changeChecker) readChanges(ctx context.Context, options client.ChangeOp
 	for batch, err := range c.table.ReadChanges(ctx, c.model.cursor, options) {
 		lag := c.load.clusterClock.getTime().Sub(time.UnixMicro(c.model.cursor.GetWatermark()))
 		switch {
-		case errors.Is(err, client.ErrChangesExpired) && lag > c.retention-c.getClockError(), c.isAcceptedDiscontinuity(err):
+		case errors.Is(err, client.ErrChangesExpired) && lag > c.retention-c.getClockError(), c.isAcceptedDiscontinuity(err, c.earlierLossCount):
 			c.model = nil
 			return false, nil
 		case err != nil || mayStop && c.random.IntN(8) == 0:
@@ -180,7 +182,7 @@ func (c *changeChecker) checkRestore(ctx context.Context) error {
 		keys = newWorker(c.load, c.load.tableSession, c.random).drawRange(maxScannedKeyCount)
 	}
 	staging, err := pointintime.Stage(ctx, c.load.administrator, c.load.options.Table, encodeRange(keys), time.UnixMicro(instant))
-	if c.isValidRefusal(err) || c.isAcceptedDiscontinuity(err) {
+	if c.isValidRefusal(err) || c.isAcceptedDiscontinuity(err, 0) { // The base of a restore can precede the model.
 		c.load.RecordEvent(eventFailedAction, eventRestoreAt+": "+err.Error())
 		return nil
 	} else if err != nil {
@@ -198,8 +200,9 @@ func (c *changeChecker) checkRestore(ctx context.Context) error {
 	return errors.Join(err, staging.Discard(ctx))
 }
 
-func (c *changeChecker) isAcceptedDiscontinuity(err error) bool {
-	return errors.Is(err, client.ErrDiscontinuity) && c.load.hasAcceptedLoss.Load()
+// isAcceptedDiscontinuity requires a declaration besides the first earlierLossCount.
+func (c *changeChecker) isAcceptedDiscontinuity(err error, earlierLossCount int64) bool {
+	return errors.Is(err, client.ErrDiscontinuity) && c.load.begunLossCount.Load() > earlierLossCount
 }
 
 // isValidRefusal accepts the refusal of an instant that is inside a change of families or a clock

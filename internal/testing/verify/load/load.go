@@ -84,8 +84,8 @@ type Load struct {
 	regionActionCtx     context.Context
 	cancelRegionActions context.CancelFunc
 	regionActions       sync.WaitGroup
-	// hasAcceptedLoss is set before the first declaration of AcceptDataLoss.
-	hasAcceptedLoss atomic.Bool
+	// These count the declarations of AcceptDataLoss.
+	begunLossCount, endedLossCount atomic.Int64
 }
 
 // Start creates and fills the table, and starts the workers, the probes and the
@@ -254,7 +254,8 @@ const EventAcceptLoss = "accept_data_loss"
 // AcceptDataLoss declares the disks of names gone. A change feed may then end with a discontinuity.
 func (l *Load) AcceptDataLoss(ctx context.Context, names []string) {
 	l.RecordEvent(EventAcceptLoss, strings.Join(names, ","))
-	l.hasAcceptedLoss.Store(true)
+	l.begunLossCount.Add(1)
+	defer l.endedLossCount.Add(1)
 	if _, err := l.administrator.DeclareGone(ctx, client.Declaration{Names: names, AcceptDataLoss: true}); err != nil {
 		l.RecordEvent(eventFailedAction, EventAcceptLoss+": "+err.Error())
 	}
