@@ -57,10 +57,10 @@ type Options struct {
 	FinalScanDivisor int
 	Observer         Observer
 
-	// isRemote, isBusyWaiting and dispatcherCPUs are as in generator.Config.
-	isRemote       bool
-	isBusyWaiting  bool
-	dispatcherCPUs []int
+	// isRemote, isBusyWaiting and reservedCPUs are as in generator.Config.
+	isRemote      bool
+	isBusyWaiting bool
+	reservedCPUs  []int
 	// isVirtualTime is set by tests that run under testing/synctest.
 	isVirtualTime bool
 }
@@ -139,7 +139,7 @@ func (l *leader) createTable(ctx context.Context) error {
 	}
 	return l.fleet.SetConfig(ctx, generator.Config{
 		Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime,
-		IsRemote: l.isRemote, IsBusyWaiting: l.isBusyWaiting, DispatcherCPUs: l.dispatcherCPUs,
+		IsRemote: l.isRemote, IsBusyWaiting: l.isBusyWaiting, ReservedCPUs: l.reservedCPUs,
 	})
 }
 

@@ -124,7 +124,7 @@ func (f *commandFlags) runLeader(command *cobra.Command, backend Backend) (err e
 	if err := f.completeOptions(command); err != nil {
 		return err
 	}
-	releaseCPUs, err := f.reserveDispatcherCPUs(command)
+	releaseCPUs, err := f.reserveGeneratorCPUs(command)
 	if err != nil {
 		return err
 	}

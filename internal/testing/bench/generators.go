@@ -42,15 +42,17 @@ const (
 	connectionFraction = 0.9
 )
 
-// reserveDispatcherCPUs precedes the start of the nodes and the generators. Linux would
-// otherwise queue the threads that a send wakes on the CPU of the busy-waiting sender.
-// The nodes of an existing cluster would ignore the reservation.
-func (f *commandFlags) reserveDispatcherCPUs(command *cobra.Command) (release func(), err error) {
+// reserveGeneratorCPUs precedes the start of the nodes and the generators. Linux would otherwise
+// run the thread that a loopback send wakes on the sender's CPU, where each then waits for the
+// other. The nodes of an existing cluster would ignore the reservation. See journal/calm-stalls.md.
+func (f *commandFlags) reserveGeneratorCPUs(command *cobra.Command) (release func(), err error) {
 	count, mode, err := f.planGenerators()
-	if err != nil || mode != busyWaiting || f.listenAddress != "" || command.Flags().Changed("cluster") {
+	// The nodes keep at least half of the CPUs. A search cannot know how to divide them.
+	hasSpareCPUs := mode != multiThreaded && 2*count <= runtime.NumCPU() && f.ReadP99Limit == 0
+	if err != nil || !hasSpareCPUs || f.listenAddress != "" || command.Flags().Changed("cluster") {
 		return func() {}, err
 	}
-	f.dispatcherCPUs, release, err = generator.ReserveCPUs(count)
+	f.reservedCPUs, release, err = generator.ReserveCPUs(count)
 	return release, err
 }
 
@@ -77,6 +79,13 @@ func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, 
 	f.isBusyWaiting = mode == busyWaiting
 	if mode == singleThreaded {
 		environment = []string{"GOMAXPROCS=1"}
+	}
+	if mode == singleThreaded && len(f.reservedCPUs) > 0 {
+		unpin, err := generator.PinGoroutine(f.reservedCPUs...)
+		if err != nil {
+			return nil, err
+		}
+		defer unpin()
 	}
 	var apiArguments []string
 	if f.usesGateways {

@@ -42,14 +42,16 @@ func setProcessAffinity(cpus *unix.CPUSet) error {
 	return err
 }
 
-// pinGoroutine runs the caller on cpu until it calls unpin.
-func pinGoroutine(cpu int) (unpin func(), err error) {
+// PinGoroutine runs the caller on cpus until it calls unpin. A process that it starts meanwhile stays on them.
+func PinGoroutine(cpus ...int) (unpin func(), err error) {
 	var previous, pinned unix.CPUSet
-	pinned.Set(cpu)
+	for _, cpu := range cpus {
+		pinned.Set(cpu)
+	}
 	runtime.LockOSThread()
 	if err := errors.Join(unix.SchedGetaffinity(0, &previous), unix.SchedSetaffinity(0, &pinned)); err != nil {
 		runtime.UnlockOSThread()
-		return nil, fmt.Errorf("pin the dispatcher to CPU %d: %w", cpu, err)
+		return nil, fmt.Errorf("pin a thread to CPUs %v: %w", cpus, err)
 	}
 	return func() {
 		_ = unix.SchedSetaffinity(0, &previous) // a failure costs only time

@@ -1,6 +1,8 @@
 package generator
 
 import (
+	"fmt"
+	"os/exec"
 	"runtime"
 	"testing"
 	"time"
@@ -26,7 +28,7 @@ func TestDispatcherUsesItsReservedCPUUntilItIsContended(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, getAffinity(t).IsSet(reserved[0]))
 
-	pinned, err := newTimer(Config{IsBusyWaiting: true, DispatcherCPUs: reserved})
+	pinned, err := newTimer(Config{IsBusyWaiting: true, ReservedCPUs: reserved})
 	require.NoError(t, err)
 	require.True(t, getAffinity(t).IsSet(reserved[0]))
 	require.Equal(t, 1, getAffinity(t).Count())
@@ -37,4 +39,19 @@ func TestDispatcherUsesItsReservedCPUUntilItIsContended(t *testing.T) {
 	require.Equal(t, original.Count()-1, getAffinity(t).Count())
 	release()
 	require.Equal(t, original, getAffinity(t))
+}
+
+func TestProcessOfPinnedGoroutineRunsOnTheReservedCPUs(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		t.Skip("needs two CPUs")
+	}
+	reserved, release, err := ReserveCPUs(1)
+	require.NoError(t, err)
+	defer release()
+	unpin, err := PinGoroutine(reserved...)
+	require.NoError(t, err)
+	defer unpin()
+	status, err := exec.Command("cat", "/proc/self/status").Output()
+	require.NoError(t, err)
+	require.Contains(t, string(status), fmt.Sprintf("Cpus_allowed_list:\t%d\n", reserved[0]))
 }

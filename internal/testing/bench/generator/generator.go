@@ -35,8 +35,8 @@ type Config struct {
 	IsRemote bool
 	// IsBusyWaiting spends a core on sending each request on time.
 	IsBusyWaiting bool
-	// DispatcherCPUs is empty, or holds by Index the CPU on which to busy-wait.
-	DispatcherCPUs []int
+	// ReservedCPUs is empty, or has one CPU for each generator. One that busy-waits does so on that with its Index.
+	ReservedCPUs []int
 }
 
 // Generator runs one phase at a time; only TakeProgress may overlap another.

@@ -56,8 +56,8 @@ type busyTimer struct {
 // newBusyTimer must run on the goroutine that uses and closes the timer.
 func newBusyTimer(config Config) (_ timer, err error) {
 	t := &busyTimer{}
-	if len(config.DispatcherCPUs) > 0 {
-		t.unpin, err = pinGoroutine(config.DispatcherCPUs[config.Index])
+	if len(config.ReservedCPUs) > 0 {
+		t.unpin, err = PinGoroutine(config.ReservedCPUs[config.Index])
 	}
 	return t, err
 }
