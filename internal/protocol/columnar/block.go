@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// MaxRowCount and MaxColumnCount bound a block. A set of columns is a uint64.
-	MaxRowCount    = 1024
+	// MaxRowCount bounds the rows of a block.
+	MaxRowCount = 1024
+	// MaxColumnCount makes a set of a block's columns a uint64.
 	MaxColumnCount = 64
 	// MaxDeltaBytes bounds the GetSize of a row.
 	MaxDeltaBytes = 24 << 10
@@ -66,7 +67,7 @@ type Column struct {
 func (b *Block) Reset(data []byte) error {
 	var input sectionReader
 	input.resetInput(data)
-	b.Keys.readHeader(&input, MaxRowCount)
+	b.readHeader(&input, MaxRowCount)
 	b.MinTimestamp, b.ticks = int64(input.readUvarint()), b.ticks[:0]
 	b.MaxTimestamp = b.MinTimestamp + int64(input.readUvarint())
 	b.DeltaBytes, b.Generation = input.readCount(1, b.count*MaxDeltaBytes), b.Generation+1
@@ -80,7 +81,7 @@ func (b *Block) Reset(data []byte) error {
 		b.Columns = slices.Grow(b.Columns, 1)[:len(b.Columns)+1]
 		column := &b.Columns[len(b.Columns)-1]
 		column.block, column.Family, column.Qualifier = b, names.Column.Family, names.Column.Qualifier
-		if column.values.readHeader(&input, b.count, codes, 0)&hasOffsets != 0 {
+		if column.readHeader(&input, b.count, codes, 0)&hasOffsets != 0 {
 			column.offsets.readHeader(&input, b.count, plainVectorFlags)
 		} else {
 			column.offsets = *offsets

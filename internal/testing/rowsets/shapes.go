@@ -43,7 +43,7 @@ type generator struct {
 
 // Generate returns about rowCount deltas of a shape.
 func Generate(shape string, rowCount int) (deltas []row.Delta) {
-	readingCount := 13_333
+	readingCount, qualifierCount := 13_333, columnCount
 	switch shape {
 	case "status-rows":
 		readingCount = 2880
@@ -54,10 +54,12 @@ func Generate(shape string, rowCount int) (deltas []row.Delta) {
 	case "one-reading":
 		readingCount = 1
 	case "wide-rows":
-		rowCount /= 500
+		rowCount, qualifierCount = rowCount/500, 2000
+	case "sparse-columns":
+		qualifierCount = 24
 	}
 	g := generator{Rand: rand.New(rand.NewPCG(1, 2)), shape: shape}
-	g.data = dataset.New(&workload.Workload{Seed: 1, Data: workload.Data{IntervalSeconds: intervalSeconds, Columns: columnCount, ValueBytes: 8}})
+	g.data = dataset.New(&workload.Workload{Seed: 1, Data: workload.Data{IntervalSeconds: intervalSeconds, Columns: qualifierCount, ValueBytes: 8}})
 	for meter := 0; len(deltas) < rowCount; meter++ {
 		for reading := 0; reading < readingCount && len(deltas) < rowCount; reading++ {
 			if shape != "absent-readings" || g.IntN(20) > 0 {
@@ -116,7 +118,7 @@ func (g *generator) drawValues(id dataset.Row) (values [][]byte) {
 		}
 		return [][]byte{blob}
 	}
-	values = make([][]byte, max(columnCount, map[string]int{"sparse-columns": 24, "wide-rows": 2000}[g.shape]))
+	values = make([][]byte, len(g.data.Qualifiers))
 	for column := range values {
 		if g.shape != "sparse-columns" || column == 0 || g.IntN(6) == 0 {
 			values[column] = measurements.Append(nil, column%columnCount, 0)
@@ -139,7 +141,7 @@ func (g *generator) buildRow(id dataset.Row, index int) row.Delta {
 		flags = 0
 	}
 	for column, value := range values {
-		cell := row.Cell{Family: []byte(Family), Qualifier: fmt.Appendf(nil, "c%0*d", len(strconv.Itoa(len(values)-1)), column), Timestamp: timestamp, Value: value}
+		cell := row.Cell{Family: []byte(Family), Qualifier: g.data.Qualifiers[column], Timestamp: timestamp, Value: value}
 		for version := int64(2); g.shape == "versions" && version > 0; version-- {
 			newer := binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(value)+g.Uint64N(4))
 			g.builder.AddCell(&row.Cell{Family: cell.Family, Qualifier: cell.Qualifier, Timestamp: laterTimestamp + version*1e9, Value: newer})
