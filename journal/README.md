@@ -36,6 +36,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Choosing compactions](compaction-policy.md)
 - [Reads over a backlog of files](merged-backlog.md)
 - [One budget for background work](background-budget.md)
+- [Time windows, and the limits of a small machine](time-windows.md)
 - [Pacing flushes and compactions](background-pacing.md)
 - [Spreading flushes, compactions and splits](background-spreading.md)
 - [Reclaiming deleted and expired data](reclaiming-space.md)

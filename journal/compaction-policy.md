@@ -1,6 +1,6 @@
 # Choosing compactions
 
-**Decision.** Compaction is size-tiered, with further triggers for the cost of reads, for tombstones and for shared files. A region below 128 KiB needs ten files. Each region has [its own tier factor](background-spreading.md), and deleted and expired data have [later rules](reclaiming-space.md).
+**Decision.** Compaction is size-tiered, with further triggers for the cost of reads, for tombstones and for shared files. A region below 128 KiB needs ten files. Each region has [its own tier factor](background-spreading.md), and deleted and expired data have [later rules](reclaiming-space.md). Since release 0.6.0 the triggers apply within [time windows](time-windows.md).
 
 ## Problem
 

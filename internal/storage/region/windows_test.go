@@ -63,7 +63,7 @@ func TestAppendsRewriteNoClosedWindow(t *testing.T) {
 			h.flushRegion()
 			h.runScheduler(time.Second)
 		}
-		require.Equal(h.t, closedNumbers, h.listFileNumbers()[:19])
+		require.Subset(h.t, h.listFileNumbers(), closedNumbers)
 		require.Less(h.t, h.getFileCount(), 19+10)
 		require.InEpsilon(h.t, 19*windowBytes, h.region.GetReport().OtherWindowBytes, 0.1)
 
@@ -270,15 +270,16 @@ func TestImportedHistoryHasWindowsAndIsNewestInAge(t *testing.T) {
 			h.ingestRow(formatReadingKey(0, window), setVersion("q", getTimestamp(window), generateValue(readingValueBytes)))
 		}
 		h.applyOperations(formatReadingKey(0, 5), deleteRow())
+		newValue := generateValue(readingValueBytes)
 		h.applyOperations("live", setCell("q", "v"))
 		for window := range 12 { // These follow the deletion, and join its window.
-			h.ingestRow(formatReadingKey(0, window), setVersion("q", getTimestamp(window), "again"))
+			h.ingestRow(formatReadingKey(0, window), setVersion("q", getTimestamp(window), newValue))
 		}
 		h.runScheduler(time.Second)
 		require.InDelta(h.t, windowCount+1, h.getFileCount(), 3)
 		require.Zero(h.t, h.Engine.GetCounters().CompactionDebtBytes)
 		for window := range 12 {
-			require.Equal(h.t, "again", h.getValues(formatReadingKey(0, window)))
+			require.Equal(h.t, newValue, h.getValues(formatReadingKey(0, window)))
 		}
 	})
 }

@@ -1,0 +1,80 @@
+# Time windows, and the limits of a small machine
+
+**Decision.** Size tiers apply within windows of 30 days, and a closed window is one file. The oldest expires unread. A purge rewrites one window after another, each at its own position. The scheduler plans the region that changed, and the log's cap, the slots and the descriptors follow the machine. All figures are from a busy machine.
+
+## Problem
+
+With size tiers alone, a region's oldest file spans years. Its first cell expires every day, so the [age rule](reclaiming-space.md) rewrote it every six days, until five years had passed. Whole regions were the unit of a purge, so they had to stay at 1 GiB, and years of readings made hundreds of thousands of them.
+
+## Result
+
+`TestCostOfAppendsDoesNotGrowWithTheStoredYears` ages regions of the main job under the real policy, with 12.5 bytes a row and 1% corrections. It models the files' contents, and stores no row. Each line is the last simulated year, at 3,333 and at 72,000 appends a second.
+
+| Case | Writes per row | Mean files | Largest output, MB | Regions, thousands |
+| --- | --- | --- | --- | --- |
+| One window, TTL of five years (before) | 277; 206 | 8; 10 | 821; 424 | 8; 256 |
+| Windows, first year | 6.2; 6.0 | 12; 12 | 13; 293 | 8; 8 |
+| Seventh year | 6.4; 6.0 | 85; 85 | 13; 73 | 8; 32 |
+| TTL of five years | 8.1; 8.0 | 66; 66 | 13; 73 | 8; 32 |
+| With the main job's deletions, and a week | 303; 308 | 65; 65 | 13; 128 | 8; 32 |
+| The same with a deadline of 90 days | 26; 26 | 66; 66 | 14; 128 | 8; 32 |
+
+So windows alone remove the cost of expiry, and only the deadline lowers that of scattered deletions. Copying untouched blocks saves the CPU of a purge, but no byte of writing.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Assessment |
+| --- | --- | --- |
+| A file's time | That of its flush | History that is loaded in an hour would be one window. |
+| | Its newest cell, at most the time of its flush, and at least that of every older file (chosen) | Windows stay adjacent in age under any timestamps and clock steps. Late corrections join the newest window. |
+| History in one file | Cut an ingestion by cell timestamps | Its rows arrive by meter, so seven years need 84 open files, with 4 MiB of buffers each. |
+| | Cut the oldest file in two when expiry rewrites it anyway (chosen) | It also repairs a full compaction and a change of limits. A file of 60 windows is written 4 more times until it is gone. |
+| Progress of a purge | A time in each file | It is wrong after a step of the clock. |
+| | A mark in each file (chosen) | Splits, moves and failovers carry it along. |
+| Dropping a tombstone | When no older file is marked | A restore or a merge of regions mixes the marks of two purges, and a mistake revives a value. |
+| | When a read of the older files finds no cell that it hides (chosen) | One get per tombstone. The marks then only guide the order. |
+| Dropping an expired file | By a time in its reference | A restore with a longer TTL keeps the reference, and would lose live cells. I wrote this first. |
+| | By its newest timestamp and the current schema, and only the oldest file (chosen) | A table with a family that never expires reads its files once more. |
+| Overwritten rows | Ignore them | A table that is rewritten monthly would keep 128 copies. |
+| | Merge all windows once a sample says that a quarter of the bytes overwrite older ones (chosen) | Such a table behaves as before. |
+| The trigger for the cost of reads | Merge all windows | By arithmetic, the main job's scans would do that every few weeks. |
+| | Merge the newest window (chosen) | A scan across years keeps paying for its files. |
+
+A purge skips a file that no deletion touches, after reading it. A longer deadline lowers the credit for age in proportion; otherwise a region of 500 MB would still be purged monthly.
+
+## Reads
+
+`BenchmarkReadAcrossWindows` reads the same 2.8 million cached rows from 7 and from 70 files, in µs, one run each:
+
+| Read | 7 files, before | 70, before | 7, after | 70, after |
+| --- | --- | --- | --- | --- |
+| Get of a recent row | 2.0 | 3.4 | 2.4 | 3.2 |
+| Get of any row | 3.2 | 4.8 | 3.3 | 5.0 |
+| Newest reading | 3.3 | 4.4 | 4.3 | 4.1 |
+| Last 200 readings | 44 | 211 | 15 | 50 |
+| 20 old readings | 16 | 92 | 6.6 | 7.9 |
+
+I had expected gets to suffer, but forward scans did. A file's summary of key suffixes gave no bound when all of them preceded the scan's start, so every older file was opened. It now gives the next prefix.
+
+## The scheduler
+
+It planned every region at each tick, after each compaction and for each report, and sorted all of them after each flush. Now each kind of job has a priority queue, and an event plans its own region. Triggers that depend on time cause no event. Computing when each falls due would repeat every rule, so a twentieth of the regions is planned again at each tick, and such a trigger may be 10 s late.
+
+`TestDueCompactionsOfManyUnchangedRegionsStart` with 2,000 regions and a TTL, three alternating runs:
+
+| | Before | After |
+| --- | --- | --- |
+| CPU of an idle second, ms | 26; 22; 28 | 12; 10; 10 |
+| CPU for each flush, ms | 11.6; 7.1; 7.7 | 1.1; 0.9; 0.9 |
+
+Each tick still visits every region, for its TTL clock, its request ids and its memtable's size.
+
+## The log's cap
+
+Every region flushes once per cap, so a fixed 256 MiB made flushes grow with regions times writes. The cap is now 40% of the engine's memory, at which memtables reach their own share. It ends at 2 GiB, because a replay without standbys and the start of a server read the whole log. While full disks refuse writes it is 256 MiB again, which fits their reserves.
+
+## A separate journal
+
+A disk id says whose acknowledgments a journal has. Kept in the data directory, it would describe the wrong journal after a start without the mount. So the identity file moves with the journal, and the data directory gets one of version 2, which refuses a start without the flag. The gain for the latency of writes was not measured, for lack of a second disk.
