@@ -133,7 +133,7 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 			r.handler.finishBatch() // What follows may block.
 		}
 		r.growForFrame(b)
-		if r.upload != nil && r.upload.trySpill(b, r.missingBytes) {
+		if len(b.data) > 0 && r.upload != nil && r.upload.trySpill(b, r.missingBytes) {
 			r.skippedBytes, r.missingBytes = r.missingBytes, 0
 		}
 		r.updateDeadline(byteCount, hasHandledFrame, len(b.data)+r.skippedBytes > 0)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 )
 
@@ -32,8 +33,9 @@ const (
 //
 // At any time, a worker runs or one goroutine, the waiter, waits for events.
 type eventLoop struct {
-	poller   *loopPoller
-	watchdog wakeup.Timer
+	poller     *loopPoller
+	watchdog   wakeup.Timer
+	goroutines syncutil.WorkerGroup
 
 	mutex sync.Mutex
 	conns []*loopConn // by descriptor
@@ -145,7 +147,12 @@ func (l *eventLoop) finishCallback(conn *loopConn, isOpen bool, now time.Duratio
 func (l *eventLoop) startWorker() {
 	l.workerCount++
 	l.workerStartTime = getLoopTime()
-	go (&loopWorker{loop: l, generation: l.generation}).runWorker()
+	worker := loopWorkerPool.Get().(*loopWorker)
+	worker.loop, worker.generation, worker.isDetached = l, l.generation, false
+	l.goroutines.StartTask(func() {
+		worker.runWorker()
+		loopWorkerPool.Put(worker)
+	})
 }
 
 func (l *eventLoop) leavesManyProcessors() bool {
@@ -190,6 +197,8 @@ type loopWorker struct {
 	isDetached bool
 	buffer     eventBuffer
 }
+
+var loopWorkerPool = sync.Pool{New: func() any { return new(loopWorker) }}
 
 // Detach implements LoopWorker.
 func (w *loopWorker) Detach() {
@@ -252,7 +261,7 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	l := w.loop
 	conn := l.popConnection()
 	if l.stalledCount > 0 {
-		go l.runCallbackAlone(conn)
+		l.goroutines.StartTask(func() { l.runCallbackAlone(conn) })
 		return getLoopTime()
 	}
 	isBehind := l.first != nil && now-max(conn.readyTime, l.workerStartTime) > maxReadyDuration
