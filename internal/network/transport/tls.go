@@ -79,7 +79,9 @@ func (l tlsListener) Accept() (net.Conn, error) {
 type tlsConn struct {
 	net.Conn // the base connection
 	session  *tls.Conn
-	records  recordConn
+	// The handshake sets these two.
+	inputMemory, outputMemory sessionMemory
+	records                   recordConn
 	// ensureHandshake runs runHandshake once.
 	ensureHandshake func() error
 }
@@ -124,6 +126,7 @@ func (c *tlsConn) runHandshake() error {
 		// A plaintext peer would take a silent close for a dead process.
 		_, _ = io.WriteString(c.Conn, "TLS is required\n")
 	}
+	c.inputMemory, c.outputMemory = findSessionMemory(c.session, "in"), findSessionMemory(c.session, "out")
 	c.records.isEstablished.Store(err == nil)
 	return err
 }
@@ -161,6 +164,7 @@ func (c *tlsConn) TryWrite(data []byte) (byteCount int, done bool) {
 	if !ok || !c.records.isEstablished.Load() {
 		return 0, false
 	}
+	c.outputMemory.prefetchLines()
 	byteCount, err := c.sealRecords(data)
 	return byteCount, err == nil && c.records.tryFlush(base) && byteCount == len(data)
 }

@@ -22,6 +22,7 @@ func (c nonBlockingTLSConn) WatchReadable(onReadable func(LoopWorker) error) err
 
 // TryRead implements NonBlockingReader.
 func (c nonBlockingTLSConn) TryRead(buffer []byte) (totalBytes int, err error) {
+	c.inputMemory.prefetchLines()
 	c.records.isDrained = false
 	for totalBytes < len(buffer) && err == nil {
 		// A result of 0 bytes needs proof from the socket that the stream has not ended.
