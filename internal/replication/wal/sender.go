@@ -21,6 +21,8 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// resendDelay separates a failed send from the next one to the same replica.
 	resendDelay = 50 * time.Millisecond
+	// maxInlineCallbackCount is the largest batch whose callbacks run on the goroutine of its last reply.
+	maxInlineCallbackCount = 128
 )
 
 // send is one frame for one replica.
@@ -210,10 +212,10 @@ func (w *Writer) handleReply(replied *attempt, index int, err error) {
 		}
 	}
 	isDue := len(w.queue) > 0 && w.queue[0].isDurable()
-	isBulk := w.nextPosition-w.closed.endPosition >= fullBatchBytes
+	isBulk := isDue && (len(w.queue[0].callbacks) > maxInlineCallbackCount || w.nextPosition-w.closed.endPosition >= fullBatchBytes)
 	w.mutex.Unlock()
 	switch {
-	case isDue && isBulk: // many callbacks would delay this goroutine's other replies
+	case isBulk: // many callbacks would delay this goroutine's other replies
 		go w.deliverResults()
 	case isDue:
 		w.deliverResults()
