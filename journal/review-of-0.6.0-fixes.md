@@ -1,0 +1,27 @@
+# A review of the fixes of 0.6.0
+
+A model that wrote none of them read the fixes for lost data and wrong answers, tried them as a user, and compared each replaced test with its predecessor.
+
+## Found and fixed
+
+- [W220](bug-W220-restore-has-later-attributes.md) remained for segments of 0.5.0, and for grants before cluster version 4.
+- A resend with a [cookie](bigtable-cookies.md) applied again to a table that was dropped and created again.
+- [Totals](bug-W210-import-succeeds-with-other-data.md) were refused in CSV, and imported from JSON and Parquet.
+- `verify` and `bench` sent no cookies. With the cookie's ids removed from the gateway, `verify` now reports six violations in 40 s. `bench` now sends client timestamps, so each write pays for the handshake, and its Bigtable figures are not comparable with earlier ones.
+- Of 98 mutants of the engine, ingestion, changes and snapshots, one survived: only cluster version 1 had shown a restored region's clock. A restore during a freeze of expiry now does.
+- After one accepted loss, `verify` tolerated every discontinuity of a feed. It now requires a loss since the feed's snapshot.
+- The test of a failed granularity lookup had gone with the claims, although cookies need the same rule.
+
+## Tried without a finding
+
+- Future cells through `put`, `import`, `import --bulk`, `replicate`, a promotion, a range restore and both restores to an instant.
+- Sixteen series of interval ends in October, most with retransmitted lines. Each gave the true times or a refusal. An hourly line that is repeated exactly at the change reads as two equal readings, which no rule can exclude.
+- A gateway of 0.5.0 beside new servers: the writes that relied on claims are refused with the cause.
+- A server of 0.4.0 that is paused while the others are raised to version 3. The cluster waits for `declare-gone`. After the server resumed, it returned no old value and lost no write.
+
+## Left as it is
+
+- [B42](bug-B42-protected-copy-judges-each-region.md) after a promotion: the copy equals its source, and a protection never stopped writes of single rows.
+- [B66](bug-B66-overtaken-range-restore.md): the partial restore ends with an error that says so.
+- `17,5` and `1,234.25` are stored as the file has them, and `aggregate` refuses such a value.
+- The cluster simulation lets a log await two replaced disks even if its third server still runs. `TestTwoReplacedDisksBesideARunningServerNeedNoOperator` covers that case. The log's own simulation restarts every node first, so its allowance is exact.
