@@ -23,7 +23,9 @@ type Writer struct {
 
 	minTimestamp, maxTimestamp int64
 	deltaBytes                 int
-	ticks                      []int64
+	// These count the plain rows, their cells, and those whose layout is not the previous one.
+	plainCount, cellCount, layoutChangeCount int
+	ticks                                    []int64
 }
 
 // columnBuilder has an element of spans and offsets for each row up to the last that needs one.
@@ -66,6 +68,13 @@ func (w *Writer) HasRegularKeys(minSeriesLength int) bool {
 	}
 	slices.Sort(steps[:])
 	return len(w.states) >= minRunLength*len(runs) || steps[sampleCount-3]/2 <= steps[2]
+}
+
+// HasRegularRows reports whether nearly all rows are plain, and either fill half of the columns or
+// mostly repeat a layout. Other rows are slow to encode and to decode.
+func (w *Writer) HasRegularRows() bool {
+	count := len(w.states)
+	return 32*(count-w.plainCount) <= count && (2*w.cellCount >= count*len(w.columns) || 4*w.layoutChangeCount <= count)
 }
 
 // Add copies a delta to a block of fewer than MaxRowCount rows. Its key must be above the
@@ -111,6 +120,7 @@ func (w *Writer) resolveLayout(layout []byte) bool {
 		return len(layout) > 0
 	}
 	w.layout, w.layoutColumns = w.layout[:0], w.layoutColumns[:0]
+	w.layoutChangeCount++
 	var names row.ColumnReader
 	var family []byte
 	position := 0
@@ -173,7 +183,7 @@ func (w *Writer) addCells(index int, delta *row.Delta) bool {
 		}
 		return false
 	}
-	w.content = append(w.content, data...)
+	w.content, w.plainCount, w.cellCount = append(w.content, data...), w.plainCount+1, w.cellCount+addedCount
 	w.includeTimestamp(delta.MinTimestamp)
 	return true
 }
@@ -223,6 +233,7 @@ func (w *Writer) Finish(buffer []byte) []byte {
 	w.keys.Reset()
 	w.states, w.timestamps, w.opaqueRows, w.deltaBytes = w.states[:0], w.timestamps[:0], w.opaqueRows[:0], 0
 	w.columns, w.layout = w.columns[:0], w.layout[:0]
+	w.plainCount, w.cellCount, w.layoutChangeCount = 0, 0, 0
 	return output.finishSections(buffer)
 }
 

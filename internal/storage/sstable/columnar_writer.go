@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// After a columnar block has lost, retryBlockCount row blocks precede the next attempt.
-	retryBlockCount = 128
+	// After a columnar block has lost, retryBlockCount row blocks precede the next attempt. The first
+	// loss after a win is likely to be local.
+	retryBlockCount, firstRetryBlockCount = 128, 4
 	// The series of a columnar block have at least this many rows. See journal/columnar-blocks.md.
 	minSeriesLength, minFlushSeriesLength = 8, 256
 	// maxColumnarDeltaBytes bounds the rows of a columnar block, and with them the writer's memory.
@@ -24,6 +25,7 @@ type columnarWriter struct {
 	columnar.Writer
 	// pendingRowBlockCount row blocks come before the next columnar one.
 	pendingRowBlockCount int
+	hasWon               bool
 	// earlyEndCount is zero, or the row count at which the current block ends.
 	earlyEndCount int
 	// expansion is the size of the previous block's deltas, for each of its bytes.
@@ -58,14 +60,14 @@ func (w *Writer) finishColumnarBlock() {
 	if w.IsFlush {
 		seriesLength = minFlushSeriesLength
 	}
-	hasRegularKeys := c.HasRegularKeys(seriesLength)
+	isRegular := c.HasRegularKeys(seriesLength) && c.HasRegularRows()
 	c.encoded, c.earlyEndCount = c.Finish(c.encoded[:0]), 0
 	if err := c.block.Reset(c.encoded); err != nil {
 		w.err = cmp.Or(w.err, err)
 		return
 	}
 	c.expansion = float64(c.block.DeltaBytes) / float64(len(c.encoded))
-	c.pendingRowBlockCount = w.selectRowBlockCount(hasRegularKeys)
+	c.pendingRowBlockCount = w.selectRowBlockCount(isRegular)
 	if c.pendingRowBlockCount == 0 {
 		w.writeColumnarBlock(&c.block)
 		return
@@ -79,16 +81,28 @@ func (w *Writer) finishColumnarBlock() {
 }
 
 // selectRowBlockCount returns 0 if the encoded block is to be stored, and else the number of row blocks to write.
-func (w *Writer) selectRowBlockCount(hasRegularKeys bool) int {
+func (w *Writer) selectRowBlockCount(isRegular bool) int {
 	c := &w.columns
 	switch {
 	case len(c.encoded) > maxResidentReadBytes-trailerBytes:
 		return 1
 	case w.SelectsCodecAtRandom:
 		return int(merge.HashKey(c.encoded) % 3 / 2)
-	case !hasRegularKeys:
+	}
+	hasWonBefore := c.hasWon
+	c.hasWon = isRegular && w.isColumnarBlockSmaller()
+	switch {
+	case c.hasWon:
+		return 0
+	case hasWonBefore:
+		return firstRetryBlockCount
+	default:
 		return retryBlockCount
 	}
+}
+
+func (w *Writer) isColumnarBlockSmaller() bool {
+	c := &w.columns
 	// A row block is faster to scan, so a columnar one must save a fifth. Its strings are merely
 	// copied twice more, and count for more.
 	cost := 1.25 * float64(len(c.encoded)+c.block.GetStringBytes()/2) / float64(c.block.DeltaBytes)
@@ -96,10 +110,7 @@ func (w *Writer) selectRowBlockCount(hasRegularKeys bool) int {
 	if cost >= c.rowCost || c.sampleAge >= codecSampleInterval {
 		c.rowCost, c.sampleAge = w.measureRowCost(), 0
 	}
-	if cost < c.rowCost {
-		return 0
-	}
-	return retryBlockCount
+	return cost < c.rowCost
 }
 
 // measureRowCost encodes the first rows of the columnar block as a row block.
