@@ -14,16 +14,18 @@ const (
 	minCollectionCount = 8
 )
 
-// CollectIfDue runs the next garbage collection ahead of the runtime, on up to maxCount
-// processors. The runtime would take a share of those that the load needs, and have requests
-// assist it. See journal/dense-servers.md.
-func CollectIfDue(maxCount int) {
+// IsCollectionDue reports whether to call CollectGarbage ahead of the runtime, which would take a
+// share of the processors that the load needs, and have requests assist it. See journal/dense-servers.md.
+func IsCollectionDue() bool {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples[:])
-	if isCollectionDue(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()) {
-		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), minCollectionCount), maxCount))
-		runtime.GC()
-	}
+	return isCollectionDue(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64())
+}
+
+// CollectGarbage runs a collection on up to maxCount processors. The caller restores GOMAXPROCS.
+func CollectGarbage(maxCount int) {
+	runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), minCollectionCount), maxCount))
+	runtime.GC()
 }
 
 func isCollectionDue(liveBytes, heapBytes, goalBytes uint64) bool {

@@ -75,7 +75,9 @@ func FollowLoad(ctx context.Context, getMinCount func() int) {
 			isDelayed:  isDelayed,
 			hasBacklog: backloggedLimiterCount.Load() > 0,
 		})
-		CollectIfDue(policy.maxCount)
+		if IsCollectionDue() {
+			CollectGarbage(policy.maxCount)
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ type commandFlags struct {
 	listenAddress, leaderAddress     string
 	isChild                          bool
 	hasCallbackClients, usesGateways bool
+	// allCPUs is the affinity of the process before it has reserved CPUs.
+	allCPUs []int
 }
 
 // NewCommand returns the bench command for a backend, which adds its own flags.

@@ -52,7 +52,7 @@ func (f *commandFlags) reserveGeneratorCPUs(command *cobra.Command) (release fun
 	if err != nil || !hasSpareCPUs || f.listenAddress != "" || command.Flags().Changed("cluster") {
 		return func() {}, err
 	}
-	f.reservedCPUs, release, err = generator.ReserveCPUs(count)
+	f.reservedCPUs, f.allCPUs, release, err = generator.ReserveCPUs(count)
 	return release, err
 }
 
@@ -80,8 +80,8 @@ func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, 
 	if mode == singleThreaded {
 		environment = []string{"GOMAXPROCS=1"}
 	}
-	if mode == singleThreaded && len(f.reservedCPUs) > 0 {
-		unpin, err := generator.PinGoroutine(f.reservedCPUs...)
+	if mode == singleThreaded && len(f.reservedCPUs) > 0 { // Outside a calm trial, such a generator may use every CPU.
+		unpin, err := generator.PinGoroutine(f.allCPUs...)
 		if err != nil {
 			return nil, err
 		}

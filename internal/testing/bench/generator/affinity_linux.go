@@ -11,24 +11,23 @@ import (
 )
 
 // ReserveCPUs keeps this process and its future children off count of its
-// CPUs until release is called, and returns those CPUs.
-func ReserveCPUs(count int) (reserved []int, release func(), err error) {
+// CPUs until release is called, and returns those CPUs and all of them.
+func ReserveCPUs(count int) (reserved, all []int, release func(), err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return nil, nil, fmt.Errorf("get CPU affinity: %w", err)
+		return nil, nil, nil, fmt.Errorf("get CPU affinity: %w", err)
 	}
-	var cpus []int
-	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+	for cpu := 0; len(all) < allowed.Count(); cpu++ {
 		if allowed.IsSet(cpu) {
-			cpus = append(cpus, cpu)
+			all = append(all, cpu)
 		}
 	}
-	cpus = cpus[:len(cpus)-1] // The last CPU often takes the interrupts of a disk with one queue.
+	cpus := all[:len(all)-1] // The last CPU often takes the interrupts of a disk with one queue.
 	reserved, remaining := cpus[max(len(cpus)-count, 0):], allowed
 	for _, cpu := range reserved {
 		remaining.Clear(cpu)
 	}
-	return reserved, func() { _ = setProcessAffinity(&allowed) }, setProcessAffinity(&remaining)
+	return reserved, all, func() { _ = setProcessAffinity(&allowed) }, setProcessAffinity(&remaining)
 }
 
 func setProcessAffinity(cpus *unix.CPUSet) error {
@@ -40,6 +39,26 @@ func setProcessAffinity(cpus *unix.CPUSet) error {
 		}
 	}
 	return err
+}
+
+// processAffinity moves all threads of the process to one CPU and back. A failure costs only time.
+type processAffinity struct {
+	isPinned bool
+	previous unix.CPUSet
+}
+
+func (a *processAffinity) pinProcess(cpu int) {
+	if !a.isPinned && unix.SchedGetaffinity(0, &a.previous) == nil {
+		var pinned unix.CPUSet
+		pinned.Set(cpu)
+		a.isPinned, _ = true, setProcessAffinity(&pinned)
+	}
+}
+
+func (a *processAffinity) unpinProcess() {
+	if a.isPinned {
+		a.isPinned, _ = false, setProcessAffinity(&a.previous)
+	}
 }
 
 // PinGoroutine runs the caller on cpus until it calls unpin. A process that it starts meanwhile stays on them.

@@ -1,9 +1,10 @@
 package generator
 
 import (
-	"fmt"
+	"context"
 	"os/exec"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ func TestDispatcherUsesItsReservedCPUUntilItIsContended(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	original := getAffinity(t)
-	reserved, release, err := ReserveCPUs(1)
+	reserved, _, release, err := ReserveCPUs(1)
 	require.NoError(t, err)
 	require.False(t, getAffinity(t).IsSet(reserved[0]))
 
@@ -41,17 +42,44 @@ func TestDispatcherUsesItsReservedCPUUntilItIsContended(t *testing.T) {
 	require.Equal(t, original, getAffinity(t))
 }
 
-func TestProcessOfPinnedGoroutineRunsOnTheReservedCPUs(t *testing.T) {
+func TestChildOfPinnedGoroutineMayUseTheReservedCPUs(t *testing.T) {
+	listChildCPUs := func() string {
+		line, err := exec.Command("grep", "Cpus_allowed_list", "/proc/self/status").Output()
+		require.NoError(t, err)
+		return string(line)
+	}
 	if runtime.NumCPU() < 2 {
 		t.Skip("needs two CPUs")
 	}
-	reserved, release, err := ReserveCPUs(1)
+	original := listChildCPUs()
+	_, all, release, err := ReserveCPUs(1)
 	require.NoError(t, err)
 	defer release()
-	unpin, err := PinGoroutine(reserved...)
+	require.NotEqual(t, original, listChildCPUs())
+	unpin, err := PinGoroutine(all...)
 	require.NoError(t, err)
 	defer unpin()
-	status, err := exec.Command("cat", "/proc/self/status").Output()
+	require.Equal(t, original, listChildCPUs())
+}
+
+func TestSingleThreadedGeneratorLeavesItsCPUForABurst(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		t.Skip("needs two CPUs")
+	}
+	reserved, all, release, err := ReserveCPUs(1)
 	require.NoError(t, err)
-	require.Contains(t, string(status), fmt.Sprintf("Cpus_allowed_list:\t%d\n", reserved[0]))
+	release()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	d := dispatcher{Generator: &Generator{config: Config{ReservedCPUs: reserved}}}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var adjuster sync.WaitGroup
+	adjuster.Go(func() { d.adjustThreads(ctx) })
+	for _, expectedCount := range []int{1, len(all), 1} {
+		d.isBursting.Store(expectedCount > 1)
+		require.Eventually(t, func() bool { return getAffinity(t).Count() == expectedCount }, time.Minute, time.Millisecond)
+	}
+	cancel()
+	adjuster.Wait()
+	require.Equal(t, len(all), getAffinity(t).Count())
 }

@@ -265,12 +265,21 @@ func (d *dispatcher) updateThreadCount(dueAt, now time.Duration) {
 func (d *dispatcher) adjustThreads(ctx context.Context) {
 	defer runtime.GOMAXPROCS(1)
 	maxThreadCount := min(burstThreadCount, runtime.NumCPU())
+	var affinity processAffinity // Only one thread stays on the reserved CPU, where several would never catch up.
+	defer affinity.unpinProcess()
 	for clock.WaitForSignal(ctx, d.burstChanged, cohortDuration) {
-		processors.CollectIfDue(maxThreadCount)
+		if processors.IsCollectionDue() {
+			affinity.unpinProcess()
+			processors.CollectGarbage(maxThreadCount)
+		}
 		if d.isBursting.Load() {
+			affinity.unpinProcess()
 			runtime.GOMAXPROCS(maxThreadCount)
-		} else {
-			runtime.GOMAXPROCS(1)
+			continue
+		}
+		runtime.GOMAXPROCS(1)
+		if len(d.config.ReservedCPUs) > 0 {
+			affinity.pinProcess(d.config.ReservedCPUs[d.config.Index])
 		}
 	}
 }

@@ -35,7 +35,7 @@ type Config struct {
 	IsRemote bool
 	// IsBusyWaiting spends a core on sending each request on time.
 	IsBusyWaiting bool
-	// ReservedCPUs is empty, or has one CPU for each generator. One that busy-waits does so on that with its Index.
+	// ReservedCPUs is empty, or holds by Index the CPU of the thread that sends.
 	ReservedCPUs []int
 }
 

@@ -15,10 +15,10 @@ import (
 
 func TestBurstsNameTheirProcessAndItsCounters(t *testing.T) {
 	slowReads := measure.SlowReads{}
-	addReads := func(startMilliseconds time.Duration, count int64, servers, generators string) {
+	addReads := func(startMilliseconds int, count int64, servers, generators string) {
 		for server := range strings.FieldsSeq(servers) {
 			for generator := range strings.FieldsSeq(generators) {
-				key := measure.SlowReadKey{Start: startMilliseconds * time.Millisecond, Server: server, Generator: generator}
+				key := measure.SlowReadKey{Start: time.Duration(startMilliseconds) * time.Millisecond, Server: server, Generator: generator}
 				slowReads[key] = measure.SlowReadGroup{Count: count, MaxLatency: 20 * time.Millisecond}
 			}
 		}
