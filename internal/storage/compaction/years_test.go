@@ -161,7 +161,9 @@ func simulateYears(s scenario) (totals lastYear) {
 			}
 			r.replaceFiles(Interval{len(r.spans), len(r.spans)}, timeSpan{r.now - interval, r.now}, deletionTime)
 			r.readCost += interval.Seconds() * pagesPerSecond * r.share * float64(EstimateAvoidableCost(len(r.spans)+1, skippedPerPage))
-			for r.splitIfLarge(random); r.runPlan(); {
+			r.splitIfLarge(random)
+			for isDue := true; isDue; {
+				isDue = r.runPlan()
 			}
 			if r.isMeasured() {
 				r.recordSample(interval)
