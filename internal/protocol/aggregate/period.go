@@ -179,16 +179,17 @@ func (p Period) getUsualSeconds() int64 {
 	}
 }
 
-// countRunKeys returns how many keys of run are known to have the name of key, from that one on.
-// key is at index, and was the argument of the last buildName.
-func (n *periodNamer) countRunKeys(query *Query, key []byte, run *columnar.Run, index int) int {
-	switch restCount := run.End - index; {
-	case restCount == 1 || n.timeEnd < len(key)-run.Format.GetLength():
-		return restCount
-	case run.Format > columnar.MaxDecimalSuffix:
-		return 1
+// findPeriodEnd returns an index after start, before which all keys have the name of key. That
+// is the key at start, and was the argument of the last buildName.
+func (n *periodNamer) findPeriodEnd(query *Query, key []byte, keys *columnar.Keys, start int) int {
+	switch format := keys.GetRunAt(start).Format; {
+	case n.timeEnd < len(key)-format.GetLength():
+		_, end := keys.GetSeries(start)
+		return end
+	case format == columnar.NoSuffix || format > columnar.MaxDecimalSuffix:
+		return start + 1
 	}
-	// The time ends the key, and increases by run.Step.
+	// The time ends the key, and increases as its suffix does.
 	var keyTime uint64
 	for _, digit := range key[n.timeStart:] {
 		keyTime = 10*keyTime + uint64(digit-'0')
@@ -200,5 +201,5 @@ func (n *periodNamer) countRunKeys(query *Query, key []byte, run *columnar.Run, 
 	}
 	// A larger time would carry into the digits before it.
 	lastTime = min(lastTime, uint64(powersOfTen[secondsDigitCount])*unitsPerSecond-1)
-	return 1 + int(min((lastTime-keyTime)/max(run.Step, 1), uint64(run.End-index-1)))
+	return keys.SkipSuffixes(start, lastTime-keyTime)
 }

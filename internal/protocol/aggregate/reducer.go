@@ -76,14 +76,15 @@ func (r *Reducer) enterGroup(buffer, key []byte) []byte {
 
 // findGroupEnd returns an index in (start, end] before which all rows are in the group of r.key, the key at start.
 func (r *Reducer) findGroupEnd(block *columnar.Block, start, end int) int {
-	run, prefixLength := block.GetRunAt(start), r.Query.PrefixLength
-	switch {
+	switch prefixLength := r.Query.PrefixLength; {
 	case r.Query.Period != "":
-		return min(start+r.periods.countRunKeys(&r.Query, r.key, run, start), end)
+		return min(r.periods.findPeriodEnd(&r.Query, r.key, &block.Keys, start), end)
 	case prefixLength > len(r.key):
 		return start + 1
-	case prefixLength <= len(r.key)-run.Format.GetLength() && run.End >= end:
-		return end
+	case prefixLength <= len(r.key)-block.GetRunAt(start).Format.GetLength():
+		if _, seriesEnd := block.GetSeries(start); seriesEnd >= end {
+			return end
+		}
 	}
 	if r.value = row.AppendPrefixEnd(r.value[:0], r.group.Prefix); len(r.value) > 0 {
 		index, _ := block.Search(r.value)

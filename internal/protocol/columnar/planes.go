@@ -13,11 +13,12 @@ const minSectionRowCount = 16
 // AppendSection is AppendRecords into a section of a compact page. The planes of a section are the
 // bytes of the vectors, so only its first record is built. It adds no row unless the records have one length.
 func (d *RowDecoder) AppendSection(page *row.PageBuilder, index, step, maxCount, maxBytes int) (count int) {
-	if count = d.countRunRows(index, step, maxCount); count < minSectionRowCount || !d.hasOnlyWords || d.block.run.Format > binarySuffix {
+	format := d.block.GetRunAt(index).Format
+	if count = d.countSeriesRows(index, step, maxCount); count < minSectionRowCount || !d.hasOnlyWords || format > binarySuffix {
 		return 0
 	}
 	d.record = d.appendKey(d.record[:0], index)
-	keyBytes, position, run := len(d.record), index-d.start, &d.block.run
+	keyBytes, position := len(d.record), index-d.start
 	d.record = d.appendCells(d.record, position)
 	if count = min(count, maxBytes/len(d.record)); count < minSectionRowCount {
 		return 0
@@ -26,17 +27,14 @@ func (d *RowDecoder) AppendSection(page *row.PageBuilder, index, step, maxCount,
 	section.maskStart = len(section.buffer) - (len(d.record)+7)/8
 
 	start := min(position, position+(count-1)*step)
-	first, last := run.GetSuffix(d.start+start), run.GetSuffix(d.start+start+count-1)
-	d.digits = resizeSlice(d.digits, count)
-	if run.Format == binarySuffix {
-		for distance := range d.digits {
-			d.digits[distance] = int64(first + uint64(distance)*run.Step)
-		}
-		section.addWords(keyBytes-8, d.digits, true)
+	suffixes := d.getSuffixes()[start : start+count]
+	if format == binarySuffix {
+		section.addWords(keyBytes-8, suffixes, true)
 	} else {
-		for group := (run.Format.GetLength() - 1) / 8; group >= 0; group-- {
-			if unit := uint64(powersOfTen[8*group]); first/unit != last/unit {
-				putDigitGroups(d.digits, first, run.Step, unit)
+		d.digits = resizeSlice(d.digits, count)
+		for group := (format.GetLength() - 1) / 8; group >= 0; group-- {
+			if unit := powersOfTen[8*group]; suffixes[0]/unit != suffixes[count-1]/unit {
+				putDigitGroups(d.digits, suffixes, unit)
 				section.addWords(keyBytes-8*(group+1), d.digits, false)
 			}
 		}
@@ -49,14 +47,13 @@ func (d *RowDecoder) AppendSection(page *row.PageBuilder, index, step, maxCount,
 	return count
 }
 
-// putDigitGroups fills output with the text of the eight digits from unit up, of each number of a progression.
-func putDigitGroups(output []int64, number, step, unit uint64) {
-	for index := range output {
-		group := number
+// putDigitGroups fills output with the text of the eight digits of each of numbers from unit up.
+func putDigitGroups(output, numbers []int64, unit int64) {
+	for index, number := range numbers {
 		if unit > 1 {
-			group /= unit
+			number /= unit
 		}
-		output[index], number = int64(spreadDigits(group%1e8)+'0'*eachByte), number+step
+		output[index] = int64(spreadDigits(uint64(number)%1e8) + '0'*eachByte)
 	}
 }
 

@@ -15,6 +15,9 @@ type RowDecoder struct {
 	columns            []decodedColumn
 	// denseSet has the selected columns that every row of the range has.
 	denseSet uint64
+	isDense  bool
+	// suffixes is empty until getSuffixes.
+	suffixes []int64
 	// hasOnlyWords is set if every cell is an 8-byte integer at its row's timestamp, and the data's length takes one byte.
 	hasOnlyWords bool
 	memory       []int64
@@ -64,6 +67,7 @@ func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 		}
 		d.hasOnlyWords = d.hasOnlyWords && decoded.codes == nil && decoded.offsets == nil && column.Kind == KindInteger && column.Length == 8
 	}
+	d.isDense, d.suffixes = bits.OnesCount64(d.denseSet) == columnCount, d.suffixes[:0]
 }
 
 // GetState returns the state of the row at index.
@@ -72,7 +76,7 @@ func (d *RowDecoder) GetState(index int) int64 { return d.states[index-d.start] 
 // GetColumnSet returns the selected columns that the plain row at index has.
 func (d *RowDecoder) GetColumnSet(index int) uint64 {
 	columnSet := d.denseSet
-	if bits.OnesCount64(columnSet) == len(d.columns) {
+	if d.isDense {
 		return columnSet
 	}
 	for position := range d.columns {
@@ -89,30 +93,33 @@ func (d *RowDecoder) AppendRecord(buffer []byte, index int) []byte {
 	return d.appendCells(d.appendKey(buffer, index), index-d.start)
 }
 
+// minBulkRowCount rows repay the preparation of AppendRecords.
+const minBulkRowCount = 4
+
 // AppendRecords is AppendRecord for up to maxCount plain rows from index on, where step is 1 or -1. It returns their
-// number, which is at least one. It stops at maxBytes, and at the end of the decoded rows, of a run or of a column set.
+// number, which is at least one. It stops at maxBytes, and at the end of the decoded rows, of a series or of a column set.
 func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxBytes int) (_ []byte, count int) {
-	start, run := len(buffer), &d.block.run
+	start := len(buffer)
 	buffer = d.appendKey(buffer, index)
-	keyBytes, position := len(buffer)-start, index-d.start
+	keyBytes, position, format := len(buffer)-start, index-d.start, d.block.run.Format
 	buffer = d.appendCells(buffer, position)
-	if maxCount = d.countRunRows(index, step, maxCount); maxCount == 1 || run.Format > MaxDecimalSuffix {
+	if maxCount = d.countSeriesRows(index, step, maxCount); maxCount < minBulkRowCount || format > MaxDecimalSuffix {
 		return buffer, 1
 	}
 	// Each key is the first one with other last digits.
-	digitCount, suffix, suffixStep := 2, run.GetSuffix(index), uint64(step)*run.Step
-	for last := run.GetSuffix(index + (maxCount-1)*step); suffix/uint64(powersOfTen[digitCount]) != last/uint64(powersOfTen[digitCount]) && digitCount < maxDigitCount; {
+	suffixes, digitCount := d.getSuffixes(), 2
+	for first, last := suffixes[position]/100, suffixes[position+(maxCount-1)*step]/100; first != last; first, last = first/100, last/100 {
 		digitCount += 2
 	}
-	digitStart := keyBytes - min(digitCount, run.Format.GetLength())
+	digitStart := keyBytes - min(digitCount, format.GetLength())
 	if !d.hasOnlyWords {
 		for columnSet := d.GetColumnSet(index); ; {
-			if count++; count == maxCount || len(buffer)-start >= maxBytes || d.GetColumnSet(index+count*step) != columnSet {
+			if count++; count == maxCount || len(buffer)-start >= maxBytes || !d.isDense && d.GetColumnSet(index+count*step) != columnSet {
 				return buffer, count
 			}
-			buffer, suffix = append(buffer, buffer[start:start+keyBytes]...), suffix+suffixStep
-			putDigits(buffer[len(buffer)-keyBytes+digitStart:], suffix)
-			buffer = d.appendCells(buffer, position+count*step)
+			buffer, position = append(buffer, buffer[start:start+keyBytes]...), position+step
+			putDigits(buffer[len(buffer)-keyBytes+digitStart:], uint64(suffixes[position]))
+			buffer = d.appendCells(buffer, position)
 		}
 	}
 	recordBytes := len(buffer) - start
@@ -122,8 +129,8 @@ func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxByte
 	for length := recordBytes; length < len(records); length *= 2 {
 		copy(records[length:], records[:length])
 	}
-	for offset, index := 0, position; offset < len(records); offset, index, suffix = offset+recordBytes, index+step, suffix+suffixStep {
-		putDigits(records[offset+digitStart:offset+keyBytes], suffix)
+	for offset, index := 0, position; offset < len(records); offset, index = offset+recordBytes, index+step {
+		putDigits(records[offset+digitStart:offset+keyBytes], uint64(suffixes[index]))
 		binary.LittleEndian.PutUint64(records[offset+keyBytes:], uint64(d.timestamps[index]))
 	}
 	for column := range d.columns {
@@ -132,13 +139,28 @@ func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxByte
 	return buffer, count
 }
 
-// countRunRows returns the number of decoded rows from index on that are in its run, up to maxCount.
-func (d *RowDecoder) countRunRows(index, step, maxCount int) int {
-	run := d.block.GetRunAt(index)
+// countSeriesRows returns the number of decoded rows from index on that are in its series, up to maxCount.
+func (d *RowDecoder) countSeriesRows(index, step, maxCount int) int {
+	start, end := d.block.GetSeries(index)
 	if step < 0 {
-		return min(maxCount, index+1-max(run.Start, d.start))
+		return min(maxCount, index+1-max(start, d.start))
 	}
-	return min(maxCount, min(run.End, d.start+len(d.states))-index)
+	return min(maxCount, min(end, d.start+len(d.states))-index)
+}
+
+// getSuffixes returns those of the decoded rows.
+func (d *RowDecoder) getSuffixes() []int64 {
+	if block := d.block; len(d.suffixes) == 0 {
+		d.suffixes = resizeSlice(d.suffixes, len(d.states))
+		if block.tickStart != d.start || len(block.ticks) != len(d.suffixes) {
+			block.DecodeSuffixes(d.start, d.suffixes)
+			return d.suffixes
+		}
+		for position, tick := range block.ticks {
+			d.suffixes[position] = int64(block.origin) + int64(block.unit)*tick
+		}
+	}
+	return d.suffixes
 }
 
 // putWords stores numbers from index on, at every multiple of stride in output.

@@ -1,7 +1,6 @@
 package columnar
 
 import (
-	"bytes"
 	"iter"
 	"math/bits"
 
@@ -96,27 +95,6 @@ func (v *Vectors) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte
 	delta.Key, delta.Data, delta.Layout = buffer[keyStart:dataStart], buffer[dataStart:dataEnd], buffer[dataEnd:]
 	delta.MinTimestamp, delta.Flags, delta.Tombstones, delta.Fragments = b.GetRowTimestamp(index), row.Flags(state)&storedFlags, nil, nil
 	return buffer
-}
-
-// GetRunAt returns the run that has the key at index. It is valid until the next use of k.
-func (k *Keys) GetRunAt(index int) *Run {
-	k.enterRun(index)
-	return &k.run
-}
-
-// SearchForward returns an index from start on, before which every key is below key. It is Search's, or the
-// end of the run at start if key directly follows that. The key at start must not be above key.
-func (k *Keys) SearchForward(start int, key []byte) int {
-	run := k.GetRunAt(start)
-	if text, hasPrefix := bytes.CutPrefix(key, k.prefix); hasPrefix && run.Step > 0 {
-		if number, isValid := run.Format.parseSuffix(text); isValid && number > run.First {
-			if distance := (number-run.First-1)/run.Step + 1; distance <= uint64(run.End-run.Start) {
-				return run.Start + int(distance)
-			}
-		}
-	}
-	index, _ := k.Search(key)
-	return index
 }
 
 // GetRowTimestamp returns the MinTimestamp of the row at index.

@@ -8,8 +8,8 @@ import "runtime"
 const (
 	// A segment is the nodes after one that is in segmentLevel, up to the next: 256 on average.
 	segmentLevel = 4
-	// maxPrefetchedCount bounds the links of a segment that are followed.
-	maxPrefetchedCount = 1024
+	// usualLinkCount links cover most segments.
+	usualLinkCount = 1024
 	// maxAdjacentDistance is the difference of addresses up to which the hardware prefetches.
 	maxAdjacentDistance = 64
 )
@@ -34,7 +34,7 @@ func (m *Memtable) prefetchSegment(boundary *node, isReverse bool) {
 	}
 	// The loops that load have few instructions, and no branch that could be mispredicted.
 	var sum byte
-	links, versions := m.rows.appendLinks(make([]link, 0, maxPrefetchedCount), boundary, segmentLevel), make([]*version, 0, maxPrefetchedCount)
+	links, versions := m.rows.appendLinks(make([]link, 0, usualLinkCount), boundary, segmentLevel), make([]*version, 0, usualLinkCount)
 	for start := 0; start < len(links); {
 		round := links[start:]
 		start = len(links)
@@ -43,7 +43,7 @@ func (m *Memtable) prefetchSegment(boundary *node, isReverse bool) {
 		}
 		for _, current := range round {
 			// A higher node is reached in its own top level.
-			if target := current.target; target.height == current.level+1 && len(links)+maxHeight <= cap(links) {
+			if target := current.target; target.height == current.level+1 {
 				links, versions = m.rows.appendLinks(links, target, target.height), append(versions, m.getVersion(address(target.newestVersion.Load())))
 			}
 		}

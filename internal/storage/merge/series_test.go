@@ -47,6 +47,8 @@ type seriesGenerator struct {
 func (g *seriesGenerator) formatKey(meter, reading int) string {
 	seconds := g.firstSeconds + g.stepSeconds*int64(reading)
 	switch g.keyFormat {
+	case 6:
+		return fmt.Sprintf("%04d#%010d", meter, seconds+int64(reading*reading%7*(reading/50%2)))
 	case 0:
 		return fmt.Sprintf("%04d%010d", meter, seconds)
 	case 1:

@@ -260,7 +260,7 @@ func (i *iterator) decodeWindow() error {
 		count := i.limitWindow(min(i.windowRowCount, i.countEntries(0, i.rowEnd)))
 		i.batchStart = i.position - i.getFirstPosition(count)
 		i.batchEnd = i.batchStart + count
-		if decoder.decodeWindow(buffer, &i.block.columns, i.batchStart, i.batchEnd, &i.batch) {
+		if decoder.decodeWindow(buffer, &i.block.columns, i.request.Selection, i.batchStart, i.batchEnd, &i.batch) {
 			i.decodedRowCount += count
 			i.windowRowCount = max(min(windowGrowth*i.windowRowCount, maxWindowRowCount, maxBlockBytes*count/len(i.batch.Payload)), 1)
 			return nil

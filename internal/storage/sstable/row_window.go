@@ -31,12 +31,29 @@ func (d *windowDecoder) finishLayout(columnSet uint64) (layoutIndex int) {
 	return len(d.columnSets) - 1
 }
 
+// selectColumns omits the columns that are not selected, if every row then keeps a cell and its MinTimestamp.
+func selectColumns(source *columnar.Block, selection *row.Selection) (columnSet uint64) {
+	if selection.HasAllColumns() || !source.HasUniformState() || row.Flags(source.GetState(0))&row.MultiTimestamp != 0 {
+		return columnar.AllColumns
+	}
+	hasDenseColumn := false
+	for position := range source.Columns {
+		if column := &source.Columns[position]; selection.HasColumn(column.Column) {
+			columnSet, hasDenseColumn = columnSet|1<<position, hasDenseColumn || column.HasOnlyNumbers()
+		}
+	}
+	if !hasDenseColumn {
+		return columnar.AllColumns
+	}
+	return columnSet
+}
+
 // decodeWindow sets batch to the rows [start, end) of source, in the memory of buffer. It
 // reports false if they exceed a batch's 16-bit offsets.
-func (d *windowDecoder) decodeWindow(buffer *[]byte, source *columnar.Block, start, end int, batch *merge.Batch) bool {
+func (d *windowDecoder) decodeWindow(buffer *[]byte, source *columnar.Block, selection *row.Selection, start, end int, batch *merge.Batch) bool {
 	count := end - start
 	if count > 1 {
-		d.rows.Reset(source, columnar.AllColumns, start, end)
+		d.rows.Reset(source, selectColumns(source, selection), start, end)
 	}
 	d.columnSets, d.layoutEnds, d.layouts = d.columnSets[:0], d.layoutEnds[:0], d.layouts[:0]
 	// The payload has the entries' offsets, flags and layout indexes, then the entries, the layouts and their offsets.

@@ -56,7 +56,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, it ends before a patch",
-		"protocol/columnar/vectors.go", "(number-run.First-1)/run.Step + 1", "(number-run.First)/run.Step + 1",
+		"protocol/columnar/series.go", "number-run.GetSuffix(start)-1)", "number-run.GetSuffix(start))",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -191,12 +191,12 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: vector, a group ends within a suffix",
-		"protocol/aggregate/reducer.go", "prefixLength <= len(r.key)-run.Format.GetLength() && ", "",
+		"protocol/aggregate/reducer.go", "case prefixLength <= len(r.key)-block.GetRunAt(start).Format.GetLength():", "default:",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
-		"scan: vector, a group ends with its run",
-		"protocol/aggregate/reducer.go", " && run.End >= end", "",
+		"scan: vector, a group ends with its series",
+		"protocol/aggregate/reducer.go", "seriesEnd >= end", "seriesEnd >= 0",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
