@@ -11,10 +11,10 @@ import (
 const minSectionRowCount = 16
 
 // AppendSection is AppendRecords into a section of a compact page. The planes of a section are the
-// bytes of the vectors, so only its first record is built. It adds no row unless the records have one length.
+// bytes of the vectors, so only its first record is built. It adds no row unless enough word rows follow.
 func (d *RowDecoder) AppendSection(page *row.PageBuilder, index, step, maxCount, maxBytes int) (count int) {
 	format := d.block.GetRunAt(index).Format
-	if count = d.countSeriesRows(index, step, maxCount); count < minSectionRowCount || !d.hasOnlyWords || format > binarySuffix {
+	if count = d.countWordRows(index-d.start, step, d.countSeriesRows(index, step, maxCount)); count < minSectionRowCount || format > binarySuffix {
 		return 0
 	}
 	d.record = d.appendKey(d.record[:0], index)

@@ -18,9 +18,11 @@ type RowDecoder struct {
 	isDense  bool
 	// suffixes is empty until getSuffixes.
 	suffixes []int64
-	// hasOnlyWords is set if every cell is an 8-byte integer at its row's timestamp, and the data's length takes one byte.
-	hasOnlyWords bool
-	memory       []int64
+	// hasWordColumns is set if every column has 8-byte integers, and their length together takes one byte. A word row has
+	// a number in each, at the row's timestamp. deviations is empty, or is zero exactly for those rows.
+	hasWordColumns bool
+	deviations     []int64
+	memory         []int64
 	// record and digits are the scratch memory of AppendSection.
 	record []byte
 	digits []int64
@@ -41,7 +43,7 @@ func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 	columnSet &= 1<<len(block.Columns) - 1
 	count, columnCount := end-start, bits.OnesCount64(columnSet)
 	d.block, d.start, d.denseSet, d.columns = block, start, 0, resizeSlice(d.columns, columnCount)
-	d.memory, d.hasOnlyWords = resizeSlice(d.memory, (2+3*columnCount)*count), columnCount*wordCellBytes < 0x80
+	d.memory, d.hasWordColumns, d.deviations = resizeSlice(d.memory, (2+3*columnCount)*count), columnCount*wordCellBytes < 0x80, d.deviations[:0]
 	d.states, d.timestamps = d.memory[:count], d.memory[count:2*count]
 	block.DecodeStates(start, d.states)
 	block.DecodeRowTimestamps(start, d.timestamps)
@@ -53,6 +55,7 @@ func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 		source.decodeRange(block.data, start, unused[:count], nil)
 		if slices.ContainsFunc(unused[:count], func(value int64) bool { return value != 0 }) {
 			output, unused = unused[:count], unused[count:]
+			d.addDeviations(output)
 		}
 		return output
 	}
@@ -65,9 +68,33 @@ func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 		if decoded.codes == nil {
 			d.denseSet |= decoded.bit
 		}
-		d.hasOnlyWords = d.hasOnlyWords && decoded.codes == nil && decoded.offsets == nil && column.Kind == KindInteger && column.Length == 8
+		d.hasWordColumns = d.hasWordColumns && column.Kind == KindInteger && column.Length == 8
 	}
 	d.isDense, d.suffixes = bits.OnesCount64(d.denseSet) == columnCount, d.suffixes[:0]
+}
+
+func (d *RowDecoder) addDeviations(values []int64) {
+	if len(d.deviations) == 0 {
+		d.deviations = append(d.deviations, values...)
+		return
+	}
+	for position, value := range values {
+		d.deviations[position] |= value
+	}
+}
+
+// countWordRows returns the number of consecutive word rows from position on, up to maxCount.
+func (d *RowDecoder) countWordRows(position, step, maxCount int) (count int) {
+	if !d.hasWordColumns {
+		return 0
+	}
+	if len(d.deviations) == 0 {
+		return maxCount
+	}
+	for count < maxCount && d.deviations[position+count*step] == 0 {
+		count++
+	}
+	return count
 }
 
 // GetState returns the state of the row at index.
@@ -103,7 +130,10 @@ func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxByte
 	buffer = d.appendKey(buffer, index)
 	keyBytes, position, format := len(buffer)-start, index-d.start, d.block.run.Format
 	buffer = d.appendCells(buffer, position)
-	if maxCount = d.countSeriesRows(index, step, maxCount); maxCount < minBulkRowCount || format > MaxDecimalSuffix {
+	if maxCount = d.countSeriesRows(index, step, maxCount); d.hasWordColumns {
+		maxCount = d.countWordRows(position, step, maxCount)
+	}
+	if maxCount < minBulkRowCount || format > MaxDecimalSuffix {
 		return buffer, 1
 	}
 	// Each key is the first one with other last digits.
@@ -112,7 +142,7 @@ func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxByte
 		digitCount += 2
 	}
 	digitStart := keyBytes - min(digitCount, format.GetLength())
-	if !d.hasOnlyWords {
+	if !d.hasWordColumns {
 		for columnSet := d.GetColumnSet(index); ; {
 			if count++; count == maxCount || len(buffer)-start >= maxBytes || !d.isDense && d.GetColumnSet(index+count*step) != columnSet {
 				return buffer, count
@@ -181,7 +211,7 @@ func (d *RowDecoder) appendKey(buffer []byte, index int) []byte {
 func (d *RowDecoder) appendCells(buffer []byte, position int) []byte {
 	buffer = append(binary.LittleEndian.AppendUint64(buffer, uint64(d.timestamps[position])), 0)
 	dataStart := len(buffer)
-	if d.hasOnlyWords {
+	if d.countWordRows(position, 1, 1) == 1 {
 		dataBytes := wordCellBytes * len(d.columns)
 		buffer = slices.Grow(buffer, dataBytes)[:dataStart+dataBytes]
 		buffer[dataStart-1] = byte(dataBytes)

@@ -29,11 +29,11 @@ type readingSet struct {
 	// A row has one column of decimal text, or else eight of integers.
 	isDecimal bool
 	// A newer file overwrites correctedPercent of the rows: all their columns, or only the first.
-	correctedPercent   int
-	correctsOneColumn  bool
-	absentPercent      int
-	jitterSeconds      int
-	isUncached, isLive bool
+	correctedPercent                int
+	correctsOneColumn               bool
+	absentPercent                   int
+	jitterSeconds                   int
+	isCompacted, isUncached, isLive bool
 }
 
 const firstReadingSeconds = 1_700_000_100
@@ -92,6 +92,9 @@ func (r *readingSet) newStore(t require.TestingT) *store {
 		writeFile(file*r.readingCount, (file+1)*r.readingCount, 100-r.absentPercent, false)
 	}
 	writeFile(0, r.fileCount*r.readingCount, r.correctedPercent, true)
+	if r.isCompacted {
+		files.compactFiles(0, len(files.sources))
+	}
 	return files
 }
 
@@ -136,6 +139,7 @@ func BenchmarkReadings(b *testing.B) {
 		{name: "integers corrected", meterCount: 100, fileCount: 1, readingCount: 3000, correctedPercent: 1},
 		{name: "integers uncached", meterCount: 100, fileCount: 1, readingCount: 3000, correctedPercent: 1, isUncached: true},
 		{name: "cells corrected", meterCount: 100, fileCount: 1, readingCount: 3000, correctedPercent: 1, correctsOneColumn: true},
+		{name: "cells compacted", meterCount: 100, fileCount: 1, readingCount: 3000, correctedPercent: 1, correctsOneColumn: true, isCompacted: true},
 		{name: "decimals corrected", meterCount: 100, fileCount: 1, readingCount: 3000, correctedPercent: 1, isDecimal: true},
 		{name: "decimals with gaps", meterCount: 100, fileCount: 1, readingCount: 3000, correctedPercent: 1, isDecimal: true, absentPercent: 5},
 		{name: "irregular times", meterCount: 100, fileCount: 1, readingCount: 3000, correctedPercent: 1, jitterSeconds: 60},

@@ -203,16 +203,13 @@ func TestSeriesMatchModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newSeriesGenerator(t, seed)
-			for files, remainingCount := g.files, 1+g.IntN(5); remainingCount >= 0; remainingCount-- {
+			for remainingCount := 1 + g.IntN(5); remainingCount >= 0; remainingCount-- {
 				if remainingCount == 0 {
 					g.table = new(memtable.Memtable)
-					g.writeSource()
-					var snapshot memtable.Snapshot
-					snapshot.Reset(g.table, g.writeCount)
-					files.sources = slices.Insert(files.sources, 0, merge.Source(&snapshot))
-				} else {
-					g.writeSource()
-					files.flushMemtable()
+				}
+				g.writeSource()
+				g.finishSource()
+				if g.table == nil {
 					g.rearrangeFiles()
 				}
 				for range 5 {
@@ -262,8 +259,8 @@ func (g *seriesGenerator) compareSeriesReads() {
 	encoded, expectedErr := reducer.FinishPage(encoded)
 	actual := g.files.aggregateRows(query, keys, limits, selection)
 	require.Equal(g.t, formatGroups(g.t, encoded), formatGroups(g.t, actual.encoded), "keys=%q, query=%+v, selection=%+v", keys, query, selection)
-	require.Equal(g.t, fmt.Sprint(expectedErr, reducer.ValidRowCount, reducer.InvalidKey, reducer.InvalidPrefix),
-		fmt.Sprint(actual.err, actual.validRowCount, actual.InvalidKey, actual.InvalidPrefix))
+	require.Equal(g.t, fmt.Sprint(expectedErr, reducer.ValidRowCount, string(reducer.InvalidKey), string(reducer.InvalidPrefix)),
+		fmt.Sprint(actual.err, actual.validRowCount, string(actual.InvalidKey), string(actual.InvalidPrefix)))
 }
 
 // aggregation is the result of all pages, and the reducer of the last one.

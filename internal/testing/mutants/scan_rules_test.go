@@ -12,7 +12,7 @@ var scanMutants = []mutant{
 	{
 		"scan: time range, a source above it can push out a selected version",
 		"storage/merge/time_range.go", ".Timestamps.Max < needed.Min {", ".Timestamps.Max < needed.Min || len(m.cursors) > 0 && selected.End > 0 && m.cursors[len(m.cursors)-1].properties.Timestamps.Min >= selected.End {",
-		"storage/merge", "SeriesMatchModel",
+		"storage/merge", "PatchedSeries",
 	},
 	{
 		"scan: time range, one of several suppliers keeps its blocks above it",
@@ -37,7 +37,7 @@ var scanMutants = []mutant{
 	{
 		"scan: time range, a memtable's bound covers every cell",
 		"storage/memtable/memtable.go", "maxTimestamp = max(maxTimestamp, cells.Cell.Timestamp)", "_ = cells.Cell",
-		"storage/merge", "SeriesMatchModel",
+		"storage/merge", "PatchedSeries",
 	},
 	{
 		"scan: time range, a group's bounds cover every file",
@@ -62,7 +62,7 @@ var scanMutants = []mutant{
 	{
 		"scan: run, it ends at the bounds of a split file",
 		"storage/merge/block_cursor.go", "block, index+entryCount*m.step", "block, max(-1, min(index+(entryCount+1)*m.step, block.GetCount()))",
-		"storage/merge", "SeriesMatchModel",
+		"storage/merge", "PatchedSeries",
 	},
 	{
 		"scan: run, a block below the time range is judged by row",
@@ -127,7 +127,7 @@ var scanMutants = []mutant{
 	{
 		"scan: patch, it replaces only its own columns",
 		"storage/merge/block_cursor.go", "string(b.layout) == string(plan.keptLayout) && ", "",
-		"storage/merge", "SeriesMatchModel",
+		"storage/merge", "PatchedSeries",
 	},
 	{
 		"scan: patch, older versions remain",
@@ -137,7 +137,7 @@ var scanMutants = []mutant{
 	{
 		"scan: patch, a row with several timestamps is combined",
 		"storage/merge/block_cursor.go", " && row.Flags(state)&row.MultiTimestamp == 0", "",
-		"storage/merge", "SeriesMatchModel",
+		"storage/merge", "PatchedSeries",
 	},
 	{
 		"scan: patch, a row with several timestamps is decoded whole",
@@ -187,7 +187,7 @@ var scanMutants = []mutant{
 	{
 		"scan: vector, a period ends at a change of the offset",
 		"protocol/aggregate/period.go", " && start+length <= n.zoneEndSeconds", "",
-		"storage/merge", "SeriesMatchModel",
+		"protocol/aggregate", "PeriodStarts",
 	},
 	{
 		"scan: vector, a group ends within a suffix",
@@ -211,7 +211,22 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: section, it has only integers of 8 bytes",
-		"protocol/columnar/planes.go", " || !d.hasOnlyWords", "",
+		"protocol/columnar/records.go", " && column.Length == 8", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: section, it ends at a row with another timestamp or an absent cell",
+		"protocol/columnar/records.go", " && d.deviations[position+count*step] == 0", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: batch, a row with several timestamps keeps its columns",
+		"storage/sstable/row_window.go", " || row.Flags(source.GetState(0))&row.MultiTimestamp != 0", "",
+		"storage/merge", "PatchedSeries",
+	},
+	{
+		"scan: series, it has one prefix",
+		"protocol/columnar/series.go", "k.middles.isEmpty() && k.tails.isEmpty() && ", "",
 		"storage/merge", "SeriesMatchModel",
 	},
 }
