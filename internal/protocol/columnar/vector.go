@@ -57,7 +57,7 @@ func (p *packedVector) readHeader(input *sectionReader, count int, forbiddenFlag
 		return
 	}
 	input.require(flags&forbiddenFlags == 0 && flags&(hasPatchList|hasPatchBitmap) != hasPatchList|hasPatchBitmap &&
-		flags&(hasDeltas|hasTickSlope) != hasDeltas|hasTickSlope)
+		(flags&hasDeltas == 0 || flags&(hasIndexSlope|hasTickSlope) == 0))
 	if flags&hasWidth != 0 {
 		p.width = input.readWidth()
 		p.lowOffset = input.takePayload(getPackedBytes(count, p.width))
@@ -211,6 +211,28 @@ func (p *packedVector) addPatches(data []byte, start int, output []int64) {
 	}
 }
 
+// sumRange returns the sum of the elements [start, end) of a vector without a slope.
+func (p *packedVector) sumRange(data []byte, start, end int) uint64 {
+	var sum uint64
+	low, width, mask := data[p.lowOffset:], uint(p.width), uint64(1)<<p.width-1
+	bit, endBit := uint(start)*width, uint(end)*width
+	for ; width <= maxPackedWidth/4 && bit < endBit; bit += 4 * width {
+		first := binary.LittleEndian.Uint64(low[bit>>3:bit>>3+8]) >> (bit & 7) & (1<<(min(endBit-bit, maxPackedWidth)&63) - 1)
+		second := first >> (width & 63)
+		third := second >> (width & 63)
+		sum += first&mask + second&mask + third&mask + third>>(width&63)&mask
+	}
+	for ; bit < endBit; bit += width {
+		sum += binary.LittleEndian.Uint64(low[bit>>3:bit>>3+8]) >> (bit & 7) & mask
+	}
+	if p.patchCount > 0 && start < end {
+		for patch, endPatch := p.countPatchesBefore(data, start), p.countPatchesBefore(data, end); patch < endPatch; patch++ {
+			sum += p.getPatch(data, patch)
+		}
+	}
+	return uint64(end-start)*p.base + p.scale*sum
+}
+
 // hasOrderedPatches reports whether get and decodeRange agree on the patches.
 func (p *packedVector) hasOrderedPatches(data []byte) bool {
 	for patch := 1; p.flags&hasPatchList != 0 && patch < int(p.patchCount); patch++ {
@@ -248,14 +270,7 @@ func (v *vector) getElement(data []byte, index int, tick int64) int64 {
 	case v.flags&hasDeltas == 0:
 		return int64(v.get(data, index))
 	}
-	var buffer [checkpointInterval]int64
-	deltas := buffer[:index%checkpointInterval]
-	v.packedVector.decodeRange(data, index+1-len(deltas), deltas, nil)
-	value := int64(v.checkpoints.get(data, index/checkpointInterval))
-	for _, delta := range deltas {
-		value += delta
-	}
-	return value
+	return int64(v.checkpoints.get(data, index/checkpointInterval) + v.sumRange(data, index-index%checkpointInterval+1, index+1))
 }
 
 func (v *vector) decodeRange(data []byte, start int, output, ticks []int64) {
