@@ -13,9 +13,17 @@ func assertScannedRows(page *row.PageBuilder, skippedCount int, keys row.Range, 
 	if page.HasReducer() {
 		return
 	}
+	plain := page.GetPage()
+	if page.HasSections() {
+		var codec row.PageCodec
+		compact, isComplete := codec.AppendCompactPage(nil, page)
+		var err error
+		plain, err = codec.ExpandPage(nil, compact, page.GetSize())
+		invariants.Assert(isComplete && err == nil, "scan of %q built invalid sections: isComplete=%t, err=%v", keys, isComplete, err)
+	}
 	var reader row.PageReader
 	var previousKey []byte
-	for reader.Reset(page.GetPage()); reader.Next(); skippedCount-- {
+	for reader.Reset(plain); reader.Next(); skippedCount-- {
 		if key := reader.Row.Key; skippedCount <= 0 {
 			order := bytes.Compare(previousKey, key)
 			invariants.Assert(previousKey == nil || order != 0 && order > 0 == reverse, "scan with reverse=%t has key %q after %q", reverse, key, previousKey)
