@@ -107,12 +107,14 @@ func (t *Table) DeleteRange(keys row.Range) {
 // Scan returns the rows in keys that have a selected cell, in ascending order.
 func (t *Table) Scan(keys row.Range, selection *row.Selection) []Row {
 	var rows []Row
-	for _, key := range slices.Sorted(maps.Keys(t.rows)) {
+	selectedKeys := slices.DeleteFunc(slices.Collect(maps.Keys(t.rows)), func(key string) bool { return !keys.Contains([]byte(key)) })
+	slices.Sort(selectedKeys)
+	for _, key := range selectedKeys {
 		cells := filterCells(t.rows[key], func(cell *row.Cell, newerCount uint32) bool {
 			return isColumnSelected(cell, selection) && selection.TimeRange.Contains(cell.Timestamp) &&
 				(selection.MaxVersions == 0 || newerCount < selection.MaxVersions)
 		})
-		if len(cells) == 0 || !keys.Contains([]byte(key)) {
+		if len(cells) == 0 {
 			continue
 		}
 		if selection.MaxCells > 0 {
