@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
-	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
@@ -23,8 +22,9 @@ const (
 	// the others wait for their own server, for at most maxRestartWait.
 	restartWindow  = 2 * time.Second
 	maxRestartWait = 10 * time.Second
-	// prepareTimeout bounds the replay that PrepareRegions starts.
-	prepareTimeout = 30 * time.Second
+	// The metastore applies transactions one by one. Behind more than concurrentCommitCount
+	// large ones, a call could time out and be repeated.
+	concurrentCommitCount = 3
 	// recoveryRetryInterval is the longest wait between attempts of a blocked
 	// recovery. A change of membership ends the wait.
 	recoveryRetryInterval = 200 * time.Millisecond
@@ -49,12 +49,13 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 	r.progress.isLogRecovered = true
 	return r.repeatUntilDone(ctx, func(ctx context.Context) bool {
 		r.planRegions(ctx)
-		r.prepareOwners()
+		r.announcePlan(nil)
 		if !waitForClose(ctx, expired) {
 			return false
 		}
 		r.probes.waitForReplies(ctx, r.plan.NewRegions)
-		return r.assignRegions(ctx)
+		r.assignRegions(ctx, r.listReplacements())
+		return !r.hasRegions()
 	})
 }
 
@@ -157,32 +158,6 @@ func (c clusterView) isRestarting() bool {
 	return restartCount >= min(placement.ReplicaCount, len(c.liveIncarnations))
 }
 
-// prepareOwners lets the planned owners replay while the expiry and the routes are pending.
-func (r *reassignment) prepareOwners() {
-	requests := map[uint64]*pb.PrepareRegionsRequest{}
-	for index, region := range r.plan.NewRegions {
-		owner := region.Route.Incarnation
-		if requests[owner] == nil {
-			requests[owner] = &pb.PrepareRegionsRequest{}
-		}
-		requests[owner].Routes = append(requests[owner].Routes, r.plan.OldRegions[index].Route)
-	}
-	r.sendPrepareRequests(requests)
-}
-
-// sendPrepareRequests does not wait. requests is keyed by incarnation.
-func (r *reassignment) sendPrepareRequests(requests map[uint64]*pb.PrepareRegionsRequest) {
-	for owner, request := range requests {
-		r.recovery.tasks.goroutines.Go(func() {
-			ctx, cancel := context.WithTimeout(r.recovery.tasks.ctx, prepareTimeout)
-			defer cancel()
-			if _, err := callServer(ctx, r.recovery.caller, owner, noderpc.PrepareRegions.Call, request); err != nil {
-				r.recovery.logger.Debug("the owner will replay after the assignment instead", "error", err)
-			}
-		})
-	}
-}
-
 // findUnconfirmedRegions returns the ids of the planned regions with a file that no holder confirms. It asks
 // only if all live holders have changed their data directories since the region's last route. These may be
 // the wrong ones, and the region would await its new owner's log after a return to the original ones.
@@ -267,13 +242,10 @@ func (r *reassignment) commitReplacement(ctx context.Context, replacement metast
 	return err
 }
 
-// assignRegions commits the plan, and reports whether no region remains.
-func (r *reassignment) assignRegions(ctx context.Context) bool {
-	replacements := r.listReplacements()
-	var commits sync.WaitGroup
-	for _, replacement := range replacements {
-		commits.Go(func() { _ = r.commitReplacement(ctx, replacement) }) // The next attempt plans what remains.
-	}
-	commits.Wait()
-	return len(replacements) > 0 && r.recovery.tracker.mirror.Sync(ctx) == nil && !r.hasRegions()
+// assignRegions returns when the mirror shows the results. The next attempt plans what remains.
+func (r *reassignment) assignRegions(ctx context.Context, replacements []metastore.Replacement) {
+	syncutil.CallEach(replacements, concurrentCommitCount, func(replacement metastore.Replacement) (any, error) {
+		return nil, r.commitReplacement(ctx, replacement)
+	})
+	_ = r.recovery.tracker.mirror.Sync(ctx) // It fails only when ctx ends.
 }

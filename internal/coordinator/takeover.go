@@ -1,14 +1,12 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
@@ -25,8 +23,12 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 			r.planRegions(ctx)
 		}
 	}()
+	isAnnounced := false // A plan serves one announcement.
 	commitFinal := func(state *pb.LogState, txn *metastore.Txn) bool {
-		<-planned
+		if <-planned; isAnnounced || len(r.plan.NewRegions) == 0 {
+			return false
+		}
+		isAnnounced = true
 		return r.commitTakeover(ctx, confirmed, state, txn)
 	}
 	isLogRecovered := maySealDuringFence && wal.RecoverDuringFence(ctx, r.recovery.logs, r.incarnation, fenced, commitFinal)
@@ -46,9 +48,10 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 // commitTakeover is a wal.FinalCommitter. The seals behind finalLog have ended the replicas' grants,
 // and logTxn holds only if they were the seals of all open segments.
 func (r *reassignment) commitTakeover(ctx context.Context, confirmed <-chan struct{}, finalLog *pb.LogState, logTxn *metastore.Txn) bool {
+	r.announcePlan(finalLog)
 	waitContext, cancel := context.WithTimeout(ctx, ownerReplyDelay)
 	defer cancel()
-	if len(r.plan.NewRegions) == 0 || !waitForClose(waitContext, confirmed) {
+	if !waitForClose(waitContext, confirmed) {
 		return false
 	}
 	r.probes.waitForReplies(waitContext, r.plan.NewRegions)
@@ -56,17 +59,38 @@ func (r *reassignment) commitTakeover(ctx context.Context, confirmed <-chan stru
 	if len(replacements) == 0 {
 		return false
 	}
-	replacement := replacements[0]
-	replacement.Conditions, replacement.Puts = logTxn.Conditions, logTxn.Puts
-	// Each attempt has its own id, which stands for its manifests and for finalLog.
-	moveID, requests := rand.Uint64()|1, map[uint64]*pb.PrepareRegionsRequest{}
-	for index, region := range replacement.New {
-		route := proto.CloneOf(region.Route)
-		route.MoveId, replacement.New[index].Route = moveID, route
-		request := cmp.Or(requests[route.Incarnation], &pb.PrepareRegionsRequest{Takeover: &pb.Takeover{FailedIncarnation: r.incarnation, FinalLog: finalLog}})
-		request.Takeover.Routes, request.Takeover.Manifests = append(request.Takeover.Routes, route), append(request.Takeover.Manifests, region.Manifest)
-		requests[route.Incarnation] = request
+	first := replacements[0]
+	first.Conditions, first.Puts = logTxn.Conditions, logTxn.Puts
+	if r.commitReplacement(ctx, first) != nil {
+		return false
 	}
-	r.sendPrepareRequests(requests)
-	return r.commitReplacement(ctx, replacement) == nil && r.recovery.tracker.mirror.Sync(ctx) == nil
+	r.assignRegions(ctx, replacements[1:])
+	return true
+}
+
+// announcePlan lets the planned owners load their regions while the expiry and the routes are pending.
+// It gives the routes a new move id, which stands for their manifests and for finalLog. That is nil
+// if the log is stored already.
+func (r *reassignment) announcePlan(finalLog *pb.LogState) {
+	moveID, regionsByOwner := rand.Uint64()|1, map[uint64][]metastore.Region{}
+	for _, region := range r.plan.NewRegions {
+		region.Route.MoveId = moveID
+		regionsByOwner[region.Route.Incarnation] = append(regionsByOwner[region.Route.Incarnation], region)
+	}
+	for owner, regions := range regionsByOwner {
+		r.recovery.tasks.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(r.recovery.tasks.ctx, unreachableTimeout)
+			defer cancel()
+			for _, batch := range divideIntoBatches(regions) {
+				takeover := &pb.Takeover{FailedIncarnation: r.incarnation, FinalLog: finalLog}
+				for _, region := range regions[batch.start:batch.end] {
+					takeover.Routes, takeover.Manifests = append(takeover.Routes, region.Route), append(takeover.Manifests, region.Manifest)
+				}
+				if _, err := callServer(ctx, r.recovery.caller, owner, noderpc.PrepareRegions.Call, &pb.PrepareRegionsRequest{Takeover: takeover}); err != nil {
+					r.recovery.logger.Debug("the owner will replay after the assignment instead", "error", err)
+					return
+				}
+			}
+		})
+	}
 }

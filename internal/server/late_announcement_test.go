@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,14 +14,7 @@ import (
 )
 
 func TestFailoverIgnoresTheManifestOfAnEarlierMove(t *testing.T) {
-	// A takeover draws its own move id, so only the separate assignment could keep the earlier one.
-	refuseTakeovers := func(_ context.Context, txn *metastore.Txn, commit commitFunc) (*metastore.TxnResult, error) {
-		if findFinalLogKey(txn) != "" {
-			return nil, metastore.ErrInvalid
-		}
-		return commit()
-	}
-	runCluster(t, memcluster.Options{Interceptor: refuseTakeovers}, func(t *testing.T, f *fixture) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		readRegion := func(regionID uint64) metastore.Region {
 			stored, err := metastore.NewStore(f.Metastore).GetRegions(t.Context(), []uint64{regionID})
 			require.NoError(t, err)

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,10 +17,10 @@ const preparedLifetime = 5 * time.Second
 
 // preparedRegion is a region that began to load before it was assigned.
 type preparedRegion struct {
-	// announcedRoute, unless nil, is what a move or a takeover is storing together with manifest.
+	// announcedRoute is what a move or a takeover is storing together with manifest.
 	announcedRoute *pb.Route
 	manifest       *pb.Manifest
-	// takeover, unless nil, has the state of the log that the load assumes.
+	// takeover is nil for a move. Its FinalLog, if any, is the state that the load assumes.
 	takeover *pb.Takeover
 	// opened is valid once loaded is closed, and nil if the load failed.
 	opened *region.Region
@@ -31,7 +30,7 @@ type preparedRegion struct {
 // isStoredWith reports whether the announced transaction is the one that stored route.
 func (p *preparedRegion) isStoredWith(route *pb.Route) bool {
 	announced := p.announcedRoute
-	return announced.GetMoveId() != 0 && announced.MoveId == route.MoveId && announced.Epoch == route.Epoch && announced.Incarnation == route.Incarnation
+	return announced.MoveId != 0 && announced.MoveId == route.MoveId && announced.Epoch == route.Epoch && announced.Incarnation == route.Incarnation
 }
 
 // prepareRegions receives the calls of a move's owner, and those of a recovery.
@@ -41,79 +40,48 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 	if n.isStopping.Load() && request.WarmOnly {
 		return nil, errStopping
 	}
-	if takeover := request.Takeover; takeover != nil && len(takeover.Routes) == len(takeover.Manifests) && takeover.FinalLog != nil {
-		n.prepareAnnouncedRegions(takeover.Routes, takeover.Manifests, takeover)
-		return &pb.Empty{}, nil
-	}
-	if request.Manifest != nil && len(request.Routes) == 1 {
-		if request.WarmOnly {
-			return &pb.Empty{}, s.standbys.WarmRegion(ctx, request.Routes[0], request.Manifest)
-		}
-		n.prepareAnnouncedRegions(request.Routes, []*pb.Manifest{request.Manifest}, nil)
-		return &pb.Empty{}, nil
-	}
-	regionIDs := make([]uint64, len(request.Routes))
-	for index, route := range request.Routes {
-		regionIDs[index] = route.RegionId
-	}
-	stored, err := s.metastore.GetRegions(ctx, regionIDs)
-	if err != nil {
-		return nil, err
-	}
-	stored = slices.DeleteFunc(stored, func(candidate metastore.Region) bool {
-		return candidate.Route == nil || candidate.Route.Incarnation == n.id
-	})
-	for _, prepared := range n.prepareRecoveredRegions(stored) {
-		<-prepared.loaded
+	switch isMove := request.Manifest != nil && len(request.Routes) == 1; {
+	case isMove && request.WarmOnly:
+		return &pb.Empty{}, s.standbys.WarmRegion(ctx, request.Routes[0], request.Manifest)
+	case isMove:
+		n.prepareRegions(request.Routes, []*pb.Manifest{request.Manifest}, nil)
+	case len(request.Takeover.GetRoutes()) == len(request.Takeover.GetManifests()):
+		n.prepareRegions(request.Takeover.GetRoutes(), request.Takeover.GetManifests(), request.Takeover)
 	}
 	return &pb.Empty{}, nil
 }
 
-// prepareRecoveredRegions starts to load regions whose log is final, ahead of their assignment.
-func (n *incarnation) prepareRecoveredRegions(stored []metastore.Region) (started []*preparedRegion) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	loader := n.server.newRegionLoader(len(stored))
-	for _, candidate := range stored {
-		if prepared := (&preparedRegion{manifest: candidate.Manifest}); n.startPreparation(prepared, candidate.Route, loader) {
-			started = append(started, prepared)
-		}
-	}
-	return started
-}
-
-// prepareAnnouncedRegions starts to load regions whose routes and manifests are being committed. It
+// prepareRegions starts to load regions whose routes and manifests are being committed. It
 // ignores a request for an earlier incarnation, and one that the catalog has overtaken: the
 // region may have opened and left since. takeover is nil for a move.
-func (n *incarnation) prepareAnnouncedRegions(routes []*pb.Route, manifests []*pb.Manifest, takeover *pb.Takeover) {
+func (n *incarnation) prepareRegions(routes []*pb.Route, manifests []*pb.Manifest, takeover *pb.Takeover) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	loader := n.server.newRegionLoader(len(routes))
-	if takeover != nil {
+	if takeover.GetFinalLog() != nil {
 		loader.logs = loader.logs.AssumeState(takeover.FailedIncarnation, takeover.FinalLog)
 	}
 	for index, route := range routes {
 		listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
 		if route.Incarnation == n.id && listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch {
-			n.startPreparation(&preparedRegion{announcedRoute: route, manifest: manifests[index], takeover: takeover}, route, loader)
+			n.startPreparation(&preparedRegion{announcedRoute: route, manifest: manifests[index], takeover: takeover}, loader)
 		}
 	}
 }
 
-// startPreparation reports whether it has started. The caller holds n.mutex.
-func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, loader regionLoader) bool {
+// startPreparation requires n.mutex.
+func (n *incarnation) startPreparation(prepared *preparedRegion, loader regionLoader) {
 	// The assignment may have overtaken the request, and consumed the standby.
-	_, isOpening := n.opening[route.RegionId]
-	if isOpening || n.index.Load().byID[route.RegionId] != nil || n.prepared[route.RegionId] != nil || n.ctx.Err() != nil {
-		return false
+	regionID := prepared.announcedRoute.RegionId
+	_, isOpening := n.opening[regionID]
+	if !isOpening && n.index.Load().byID[regionID] == nil && n.prepared[regionID] == nil && n.ctx.Err() == nil {
+		n.prepared[regionID], prepared.loaded = prepared, make(chan struct{})
+		n.tasks.Go(func() { n.retainPreparedRegion(prepared, loader) })
 	}
-	n.prepared[route.RegionId], prepared.loaded = prepared, make(chan struct{})
-	n.tasks.Go(func() { n.retainPreparedRegion(prepared, route, loader) })
-	return true
 }
 
-func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, route *pb.Route, loader regionLoader) {
-	ownerless := proto.CloneOf(route)
+func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, loader regionLoader) {
+	ownerless := proto.CloneOf(prepared.announcedRoute)
 	ownerless.Incarnation = 0
 	opened, err := loader.loadRegion(n.ctx, ownerless, prepared.manifest)
 	prepared.opened = opened
@@ -124,8 +92,8 @@ func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, route *pb.R
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.prepared[route.RegionId] == prepared {
-		delete(n.prepared, route.RegionId)
+	if n.prepared[ownerless.RegionId] == prepared {
+		delete(n.prepared, ownerless.RegionId)
 		if err == nil {
 			opened.Close()
 		}
@@ -156,8 +124,8 @@ func (n *incarnation) takePreparedRegion(route *pb.Route) *region.Region {
 		return nil
 	}
 	<-prepared.loaded
-	if takeover := prepared.takeover; prepared.opened == nil || prepared.announcedRoute == nil || prepared.isStoredWith(route) ||
-		takeover != nil && n.server.logReader.HasSameRecords(n.ctx, takeover.FailedIncarnation, takeover.FinalLog) {
+	if takeover := prepared.takeover; prepared.opened == nil || prepared.isStoredWith(route) ||
+		takeover != nil && (takeover.FinalLog == nil || n.server.logReader.HasSameRecords(n.ctx, takeover.FailedIncarnation, takeover.FinalLog)) {
 		return prepared.opened
 	}
 	prepared.opened.Close()

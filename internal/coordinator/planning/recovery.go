@@ -48,7 +48,6 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 
 		route := proto.CloneOf(region.Route)
 		route.ServerId, route.Incarnation, route.Epoch, route.Cause = owner.Id, owner.Incarnation, route.Epoch+1, pb.RouteCause_ROUTE_CAUSE_FAILURE
-		route.MoveId = 0 // It stands for the manifest of an earlier announcement.
 		if !slices.Contains(manifest.ReplicaServerIds, owner.Id) {
 			manifest.ReplicaServerIds = p.selectReplicas(owner.Id, manifest.ReplicaServerIds, route.RegionId)
 		}

@@ -44,8 +44,8 @@ var dataLossMutants = []mutant{
 		"server", "AnnouncedManifestBelongs",
 	},
 	{
-		"a recovery clears the move id",
-		"coordinator/planning/recovery.go", "route.MoveId = 0", "",
+		"a recovery replaces the move id",
+		"coordinator/takeover.go", "region.Route.MoveId = moveID", "_ = moveID",
 		"server", "IgnoresTheManifestOfAnEarlierMove",
 	},
 	{

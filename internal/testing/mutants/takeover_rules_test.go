@@ -20,7 +20,7 @@ var takeoverMutants = []mutant{
 	},
 	{
 		"takeover: a successor checks the log of one that did not commit",
-		"server/prepare.go", "&& n.server.logReader.HasSameRecords(n.ctx, takeover.FailedIncarnation, takeover.FinalLog)", "",
+		"server/prepare.go", "takeover.FinalLog == nil ||", "true ||",
 		"server", "WhoseLogEndsElsewhere",
 	},
 	{
