@@ -111,6 +111,13 @@ func (l *leader) startDueTasks(c clusterView) {
 			l.tasks.startTask("maintain log", id, l.deadLogs.maintainLog)
 		}
 	}
+	for id, activation := range c.Activations {
+		if !c.IsActivationNeeded(id) {
+			l.tasks.startTask("delete activation", id, func(ctx context.Context, id uint64) error {
+				return l.recovery.store.DeleteActivation(ctx, id, activation.Revision)
+			})
+		}
+	}
 	for id, server := range c.Servers {
 		if server.Live && server.State != pb.Server_STATE_ACTIVE && len(c.regionsByOwner[server.Incarnation]) > 0 {
 			l.tasks.startTask("drain server", id, l.balancer.drainServer)

@@ -37,7 +37,9 @@ type reassignment struct {
 	serverName  string
 	progress    recoveryProgress
 	plan        planning.RecoveryPlan
-	probes      *ownerProbes
+	// activationRevision is that of the incarnation's activation before plan was made, or zero.
+	activationRevision int64
+	probes             *ownerProbes
 }
 
 // reassignRegions closes logRecovered when the log is final, and commits no route before expired is closed.
@@ -54,8 +56,7 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 			return false
 		}
 		r.probes.waitForReplies(ctx, r.plan.NewRegions)
-		r.assignRegions(ctx, r.listReplacements())
-		return !r.hasRegions()
+		return r.assignRegions(ctx)
 	})
 }
 
@@ -63,9 +64,22 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 func (r *reassignment) planRegions(ctx context.Context) {
 	r.updatePlan()
 	unconfirmed := r.findUnconfirmedRegions(ctx)
-	isUnconfirmed := func(region metastore.Region) bool { return unconfirmed[region.Route.RegionId] }
-	r.plan.OldRegions, r.plan.NewRegions = slices.DeleteFunc(r.plan.OldRegions, isUnconfirmed), slices.DeleteFunc(r.plan.NewRegions, isUnconfirmed)
+	r.plan.OldRegions, r.plan.NewRegions = r.selectPlanned(func(_, region metastore.Region) bool { return !unconfirmed[region.Route.RegionId] })
 	r.probes.startProbes(r.plan.NewRegions)
+}
+
+func (r *reassignment) selectPlanned(isSelected func(old, region metastore.Region) bool) (oldRegions, newRegions []metastore.Region) {
+	for index, region := range r.plan.NewRegions {
+		if isSelected(r.plan.OldRegions[index], region) {
+			oldRegions, newRegions = append(oldRegions, r.plan.OldRegions[index]), append(newRegions, region)
+		}
+	}
+	return oldRegions, newRegions
+}
+
+// listRepliedRegions returns the plan for the owners that have replied.
+func (r *reassignment) listRepliedRegions() (oldRegions, newRegions []metastore.Region) {
+	return r.selectPlanned(func(_, region metastore.Region) bool { return r.probes.hasReplied(region.Route.Incarnation) })
 }
 
 func (r *reassignment) hasRegions() bool {
@@ -122,6 +136,7 @@ func (r *reassignment) updatePlan() {
 	defer r.recovery.planMutex.Unlock()
 	r.progress.addedLoads = nil // The new plan replaces them.
 	r.publishProgress()
+	r.activationRevision = queryCluster(r.recovery.tracker, func(c clusterView) int64 { return c.Activations[r.incarnation].Revision })
 	regions := r.recovery.sampler.listRatedRegions(r.incarnation)
 	planner := r.recovery.loads.newPlanner(r.probes.listSilentOwners()...)
 	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.recovery.tracker, clusterView.isRestarting) {
@@ -214,38 +229,27 @@ func (c clusterView) listFilesOfUnownedRegions() (files []*pb.StoredFile) {
 	return files
 }
 
-// listReplacements divides the plan for the owners that have replied into transactions.
-func (r *reassignment) listReplacements() (replacements []metastore.Replacement) {
-	var oldRegions, newRegions []metastore.Region
-	for index, region := range r.plan.NewRegions {
-		if r.probes.hasReplied(region.Route.Incarnation) {
-			oldRegions, newRegions = append(oldRegions, r.plan.OldRegions[index]), append(newRegions, region)
-		}
-	}
-	for _, batch := range divideIntoBatches(oldRegions) {
-		replacements = append(replacements,
-			metastore.Replacement{Old: oldRegions[batch.start:batch.end], New: newRegions[batch.start:batch.end], ConfirmedExpiry: r.incarnation})
-	}
-	return replacements
+// assignRegions commits the plan for the owners that have replied, unless one of them has been
+// fenced since, and reports whether no region remains.
+func (r *reassignment) assignRegions(ctx context.Context) bool {
+	oldRegions, newRegions := r.listRepliedRegions()
+	syncutil.CallEach(divideIntoBatches(oldRegions), concurrentCommitCount, func(batch batch) (bool, error) {
+		_, err := r.recovery.store.ReplaceRegions(ctx, metastore.Replacement{
+			Old: oldRegions[batch.start:batch.end], New: newRegions[batch.start:batch.end], ConfirmedExpiry: r.incarnation, ActivationRevision: r.activationRevision,
+		})
+		return r.recordAssignment(ctx, batch.end-batch.start, err), nil
+	})
+	return len(oldRegions) > 0 && r.recovery.tracker.mirror.Sync(ctx) == nil && !r.hasRegions()
 }
 
-// commitReplacement fails if one of the new owners has been fenced.
-func (r *reassignment) commitReplacement(ctx context.Context, replacement metastore.Replacement) error {
-	_, err := r.recovery.store.ReplaceRegions(ctx, replacement)
+// recordAssignment reports whether err is nil.
+func (r *reassignment) recordAssignment(ctx context.Context, regionCount int, err error) bool {
 	if err == nil {
-		r.recovery.counters.RecoveredRegionCount.Add(uint64(len(replacement.New)))
+		r.recovery.counters.RecoveredRegionCount.Add(uint64(regionCount))
 		r.recovery.events.recordEvent("assign", r.serverName, "reassigned %s %d ms after the start of recovery",
-			english.Plural(len(replacement.New), "region", ""), time.Since(r.progress.startTime).Milliseconds())
+			english.Plural(regionCount, "region", ""), time.Since(r.progress.startTime).Milliseconds())
 	} else if ctx.Err() == nil {
 		r.recovery.logger.Info("assignment will be planned again", "server", r.serverName, "error", err)
 	}
-	return err
-}
-
-// assignRegions returns when the mirror shows the results. The next attempt plans what remains.
-func (r *reassignment) assignRegions(ctx context.Context, replacements []metastore.Replacement) {
-	syncutil.CallEach(replacements, concurrentCommitCount, func(replacement metastore.Replacement) (any, error) {
-		return nil, r.commitReplacement(ctx, replacement)
-	})
-	_ = r.recovery.tracker.mirror.Sync(ctx) // It fails only when ctx ends.
+	return err == nil
 }

@@ -80,7 +80,7 @@ func (t *tracker) convertLogError(ctx context.Context, incarnation uint64, err e
 // recoverIncarnation fences incarnation for cause if it is live, and gives its regions to
 // live servers:
 //
-//	fence ─┬─ wait for the coordinators' grants ─────────────────┬─ final log and routes ─ catalog ─┬─ open
+//	fence ─┬─ wait for the coordinators' grants ─────────────────┬─ final log, activation ─ catalog ┬─ open
 //	       ├─ plan ─ probe the successors ───────────────────────┤                                  │
 //	       └─ seal, which ends the replicas' grants ─ copy tail ─┴─ announce ─ promote standbys ────┘
 //

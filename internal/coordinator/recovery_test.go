@@ -350,7 +350,7 @@ func TestUndropSucceedsSoonAfterASharedImpairmentEnds(t *testing.T) {
 func TestDeadLogIsRepairedWhileManifestsNeedIt(t *testing.T) {
 	var isFlushBlocked atomic.Bool
 	blockFlushes := func(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
-		isFlush := len(txn.Puts) == 1 && strings.HasPrefix(txn.Puts[0].Key, "manifest/")
+		isFlush := txn.Background && len(txn.Puts) > 0 && strings.HasPrefix(txn.Puts[0].Key, "manifest/")
 		if isFlush && isFlushBlocked.Load() {
 			return nil, errors.New("manifest commits are blocked")
 		}

@@ -6,21 +6,25 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
 // attemptTakeover makes the first attempt to recover the log, and plans meanwhile. If the log becomes
-// final, the same transaction assigns the regions. See journal/constant-time-takeover.md.
+// final, the same transaction activates their successors. See journal/constant-time-takeover.md.
 func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence bool, fenced, confirmed <-chan struct{}) {
+	mayActivate := r.recovery.tracker.getClusterVersion() >= clusterversion.V4
 	// After the fence, the mirror has the final regions and manifests. Without any, no absent replica is awaited.
 	isNeeded := func() bool { return waitForClose(ctx, fenced) && r.hasRegions() }
 	planned := make(chan struct{})
 	go func() {
 		defer close(planned)
-		if isNeeded() {
+		if mayActivate && isNeeded() {
 			r.planRegions(ctx)
+			// An activation cannot change a manifest.
+			r.plan.OldRegions, r.plan.NewRegions = r.selectPlanned(func(old, region metastore.Region) bool { return old.Manifest == region.Manifest })
 		}
 	}()
 	isAnnounced := false // A plan serves one announcement.
@@ -55,17 +59,9 @@ func (r *reassignment) commitTakeover(ctx context.Context, confirmed <-chan stru
 		return false
 	}
 	r.probes.waitForReplies(waitContext, r.plan.NewRegions)
-	replacements := r.listReplacements()
-	if len(replacements) == 0 {
-		return false
-	}
-	first := replacements[0]
-	first.Conditions, first.Puts = logTxn.Conditions, logTxn.Puts
-	if r.commitReplacement(ctx, first) != nil {
-		return false
-	}
-	r.assignRegions(ctx, replacements[1:])
-	return true
+	_, regions := r.listRepliedRegions()
+	return len(regions) > 0 && r.recordAssignment(ctx, len(regions), r.recovery.store.ActivateSuccessors(ctx, r.incarnation, regions, logTxn)) &&
+		r.recovery.tracker.mirror.Sync(ctx) == nil
 }
 
 // announcePlan lets the planned owners load their regions while the expiry and the routes are pending.
@@ -85,6 +81,7 @@ func (r *reassignment) announcePlan(finalLog *pb.LogState) {
 				takeover := &pb.Takeover{FailedIncarnation: r.incarnation, FinalLog: finalLog}
 				for _, region := range regions[batch.start:batch.end] {
 					takeover.Routes, takeover.Manifests = append(takeover.Routes, region.Route), append(takeover.Manifests, region.Manifest)
+					takeover.ManifestRevisions = append(takeover.ManifestRevisions, region.ManifestRevision)
 				}
 				if _, err := callServer(ctx, r.recovery.caller, owner, noderpc.PrepareRegions.Call, &pb.PrepareRegionsRequest{Takeover: takeover}); err != nil {
 					r.recovery.logger.Debug("the owner will replay after the assignment instead", "error", err)

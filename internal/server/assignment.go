@@ -75,7 +75,7 @@ func (n *incarnation) openRegions(regionIDs []uint64, stored []metastore.Region)
 		regionIDs = n.attemptToOpenRegions(regionIDs, stored)
 	}
 	for len(regionIDs) > 0 {
-		stored, err := n.server.metastore.GetRegions(n.ctx, regionIDs)
+		stored, err := n.server.metastore.GetRegions(n.ctx, regionIDs, n.id)
 		if err == nil {
 			regionIDs = n.attemptToOpenRegions(regionIDs, stored)
 		}
@@ -131,6 +131,9 @@ func (n *incarnation) openRegion(stored metastore.Region, loader regionLoader) e
 	}
 	owned := &ownedRegion{owner: n, route: stored.Route}
 	owned.manifestRevision.Store(stored.ManifestRevision)
+	if stored.HasDerivedRoute {
+		owned.derivedRoute.Store(stored.Route)
+	}
 	start := func(opened *region.Region) error {
 		owned.Region = opened
 		opened.SetReplayRules(n.server.catalog.GetSnapshot().GetTable(stored.Route.TableId)) // A started region logs the time by itself.

@@ -24,12 +24,13 @@ func (o *ownedRegion) commitManifest(ctx context.Context, manifest *pb.Manifest)
 // commitManifestIf fails with region.ErrIngestionAborted unless conditions hold.
 func (o *ownedRegion) commitManifestIf(ctx context.Context, manifest *pb.Manifest, conditions ...*metastore.Condition) error {
 	n := o.owner
-	revision, err := n.server.metastore.CommitManifest(ctx, n.id, manifest, o.manifestRevision.Load(), conditions...)
+	revision, err := n.server.metastore.CommitManifestAndRoute(ctx, n.id, manifest, o.derivedRoute.Load(), o.manifestRevision.Load(), conditions...)
 	if errors.Is(err, metastore.ErrRejected) {
 		return fmt.Errorf("%w: %w", err, region.ErrIngestionAborted)
 	}
 	if err == nil {
 		o.manifestRevision.Store(revision)
+		o.derivedRoute.Store(nil)
 	} else if ctx.Err() == nil {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,6 +21,8 @@ type preparedRegion struct {
 	// announcedRoute is what a move or a takeover is storing together with manifest.
 	announcedRoute *pb.Route
 	manifest       *pb.Manifest
+	// manifestRevision is zero unless announcedRoute is that of an activation.
+	manifestRevision int64
 	// takeover is nil for a move. Its FinalLog, if any, is the state that the load assumes.
 	takeover *pb.Takeover
 	// opened is valid once loaded is closed, and nil if the load failed.
@@ -40,13 +43,13 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 	if n.isStopping.Load() && request.WarmOnly {
 		return nil, errStopping
 	}
-	switch isMove := request.Manifest != nil && len(request.Routes) == 1; {
+	switch takeover, isMove := request.Takeover, request.Manifest != nil && len(request.Routes) == 1; {
 	case isMove && request.WarmOnly:
 		return &pb.Empty{}, s.standbys.WarmRegion(ctx, request.Routes[0], request.Manifest)
 	case isMove:
 		n.prepareRegions(request.Routes, []*pb.Manifest{request.Manifest}, nil)
-	case len(request.Takeover.GetRoutes()) == len(request.Takeover.GetManifests()):
-		n.prepareRegions(request.Takeover.GetRoutes(), request.Takeover.GetManifests(), request.Takeover)
+	case len(takeover.GetRoutes()) == len(takeover.GetManifests()) && len(takeover.GetRoutes()) == len(takeover.GetManifestRevisions()):
+		n.prepareRegions(takeover.GetRoutes(), takeover.GetManifests(), takeover)
 	}
 	return &pb.Empty{}, nil
 }
@@ -64,7 +67,11 @@ func (n *incarnation) prepareRegions(routes []*pb.Route, manifests []*pb.Manifes
 	for index, route := range routes {
 		listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
 		if route.Incarnation == n.id && listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch {
-			n.startPreparation(&preparedRegion{announcedRoute: route, manifest: manifests[index], takeover: takeover}, loader)
+			prepared := &preparedRegion{announcedRoute: route, manifest: manifests[index], takeover: takeover}
+			if takeover.GetFinalLog() != nil {
+				prepared.manifestRevision = takeover.ManifestRevisions[index]
+			}
+			n.startPreparation(prepared, loader)
 		}
 	}
 }
@@ -110,7 +117,9 @@ func (n *incarnation) findAnnouncedRegion(route *pb.Route) (stored metastore.Reg
 	}
 	manifest := proto.CloneOf(prepared.manifest)
 	manifest.Logs = append(manifest.Logs, &pb.LogSource{Incarnation: n.id, Epoch: route.Epoch})
-	return metastore.Region{Route: route, Manifest: manifest, ManifestRevision: route.Version}, true
+	return metastore.Region{
+		Route: route, Manifest: manifest, ManifestRevision: cmp.Or(prepared.manifestRevision, route.Version), HasDerivedRoute: prepared.manifestRevision != 0,
+	}, true
 }
 
 // takePreparedRegion waits for the region of route to load, if it was prepared. It discards

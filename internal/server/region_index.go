@@ -24,6 +24,8 @@ type ownedRegion struct {
 	route *pb.Route
 	// manifestRevision is the metastore revision of the committed manifest.
 	manifestRevision atomic.Int64
+	// derivedRoute is route if that results from an activation, until a commit has stored it.
+	derivedRoute atomic.Pointer[pb.Route]
 	// isRetired is set from before the region is handed over. It then answers
 	// no request.
 	isRetired atomic.Bool

@@ -11,9 +11,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
@@ -21,10 +23,10 @@ import (
 
 type commitFunc = func() (*metastore.TxnResult, error)
 
-// findFinalLogKey returns the key of the log that txn stores together with routes, or "".
+// findFinalLogKey returns the key of the log that txn stores together with an activation, or "".
 func findFinalLogKey(txn *metastore.Txn) string {
 	index := slices.IndexFunc(txn.Puts, func(put *metastore.Entry) bool { return strings.HasPrefix(put.Key, "log/") })
-	if index < 0 || !isRouteCommit(txn) {
+	if index < 0 || !strings.HasPrefix(txn.Puts[0].Key, "activation/") {
 		return ""
 	}
 	return txn.Puts[index].Key
@@ -79,6 +81,53 @@ func TestWritesSurviveASuccessorThatDiesAfterItsFirst(t *testing.T) {
 	})
 }
 
+func (f *fixture) countActivations() int {
+	entries, _, err := metastore.ListEntries(f.t.Context(), f.Metastore, "activation/")
+	require.NoError(f.t, err)
+	return len(entries)
+}
+
+func TestActivationIsDeletedAfterTheFirstCommitWithoutACatalogChange(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.failWithRecords((*fixture).KillServer)
+		require.Equal(t, 1, f.countActivations())
+		successor := f.Servers[f.findOwner("a")]
+		route := successor.GetCatalog().FindTargetRoute(f.newTarget("a"))
+		f.waitUntil("the activation is deleted", func() bool { return f.countActivations() == 0 })
+		require.Equal(t, route.Version, successor.GetCatalog().FindTargetRoute(f.newTarget("a")).Version)
+		stored, err := metastore.NewStore(f.Metastore).GetRegions(t.Context(), []uint64{route.RegionId})
+		require.NoError(t, err)
+		require.True(t, proto.Equal(route, stored[0].Route), "stored=%v, expected %v", stored[0].Route, route)
+	})
+}
+
+func TestActivationOutlastsALeaderWhileNoManifestCommits(t *testing.T) {
+	refuseFlushes := func(_ context.Context, txn *metastore.Txn, commit commitFunc) (*metastore.TxnResult, error) {
+		if txn.Background && isRouteCommit(txn) {
+			return nil, errors.New("the test refuses the first commit of a successor")
+		}
+		return commit()
+	}
+	runCluster(t, memcluster.Options{Interceptor: refuseFlushes}, func(t *testing.T, f *fixture) {
+		f.StartServer("server-5")
+		f.failWithRecords((*fixture).KillServer)
+		f.mutateRow(newPut("c", "successor"))
+		f.KillCoordinator(coordinatorNames[0])
+		f.StartCoordinator(coordinatorNames[0])
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, f.countActivations())
+		f.KillServer(f.findOwner("a"))
+		require.Equal(t, []string{"a=fed", "b=logged", "c=successor"}, f.scanTable())
+	})
+}
+
+func TestTakeoverAtVersion3StoresNoActivation(t *testing.T) {
+	runCluster(t, memcluster.Options{ClusterVersion: clusterversion.V3}, func(t *testing.T, f *fixture) {
+		f.failWithRecords((*fixture).KillServer)
+		require.Zero(t, f.countActivations())
+	})
+}
+
 // The new revision stands for a segment that the writer has registered, and that no seal has reached.
 func TestTakeoverYieldsToALaterStateOfTheLogAndKeepsTheStandby(t *testing.T) {
 	var cluster atomic.Pointer[memcluster.Cluster]
@@ -113,6 +162,7 @@ func TestSuccessorDiscardsATakeoverWhoseLogEndsElsewhere(t *testing.T) {
 		require.NoError(t, err)
 		takeover := &pb.Takeover{
 			FailedIncarnation: route.Incarnation, FinalLog: &pb.LogState{IsFinal: true}, Routes: []*pb.Route{route}, Manifests: []*pb.Manifest{stored[0].Manifest},
+			ManifestRevisions: []int64{stored[0].ManifestRevision},
 		}
 		route.Epoch, route.ServerId, route.Incarnation, route.MoveId = route.Epoch+1, successor.Id, successor.Incarnation, 1
 		peer := rpc.NewClient(f.Fabric.GetHost(memcluster.ClientHost), successor.PeerAddress)

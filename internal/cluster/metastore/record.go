@@ -20,6 +20,7 @@ const (
 	idKey           = "counter/id"
 	regionIDKey     = "counter/region"
 
+	activationPrefix    = "activation/"
 	incarnationPrefix   = "incarnation/"
 	livePrefix          = "live/"
 	manifestPrefix      = "manifest/"

@@ -2,7 +2,9 @@ package metastore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,46 +13,79 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// Region is a region's route and manifest. The zero value is an absent region.
-// Every change of the route also changes ManifestRevision.
+// Region is a region's route and manifest, with the activations that apply to them. The zero value is
+// an absent region. Every change of the route but an activation also changes ManifestRevision.
 type Region struct {
 	Route            *pb.Route
 	Manifest         *pb.Manifest
 	ManifestRevision int64
+	// HasDerivedRoute is set if Route results from an activation, until its owner stores it.
+	HasDerivedRoute bool
+	// storedRoute is nil unless applyActivations has replaced it.
+	storedRoute *pb.Route
 }
 
-// GetRegions returns the region for each of regionIDs, in order.
-func (s *Store) GetRegions(ctx context.Context, regionIDs []uint64) ([]Region, error) {
+// GetRegions returns the region for each of regionIDs, in order. It needs one read less
+// if likelyOwners has their incarnations.
+func (s *Store) GetRegions(ctx context.Context, regionIDs []uint64, likelyOwners ...uint64) ([]Region, error) {
 	regions := make([]Region, 0, len(regionIDs))
-	for batch := range slices.Chunk(regionIDs, MaxTxnOperationCount/2) {
-		txn := &Txn{}
-		for _, regionID := range batch {
-			txn.Reads = append(txn.Reads, FormatKey(routePrefix, regionID), FormatKey(manifestPrefix, regionID))
-		}
-		result, err := CommitTxn(ctx, s.kv, txn)
-		if err != nil {
-			return nil, fmt.Errorf("read %d regions: %w", len(batch), err)
-		}
-		for entries := range slices.Chunk(result.Entries, 2) {
-			var region Region
-			if entries[0].Revision != 0 {
-				if err := region.setRoute(entries[0]); err != nil {
-					return nil, err
-				}
-				if err := region.setManifest(entries[1]); err != nil {
-					return nil, err
-				}
+	for batch := range slices.Chunk(regionIDs, MaxTxnOperationCount/8) {
+		for owners := slices.Clip(likelyOwners); ; {
+			read, unreadOwners, err := s.readRegions(ctx, batch, owners)
+			if err != nil {
+				return nil, fmt.Errorf("read %d regions: %w", len(batch), err)
 			}
-			regions = append(regions, region)
+			if len(unreadOwners) == 0 {
+				regions = append(regions, read...)
+				break
+			}
+			owners = append(owners, unreadOwners...)
 		}
 	}
 	return regions, nil
 }
 
+// readRegions reads the regions and the activations of owners at one revision, because an
+// activation can be deleted. The regions are valid only if unreadOwners is empty.
+func (s *Store) readRegions(ctx context.Context, regionIDs, owners []uint64) (regions []Region, unreadOwners []uint64, err error) {
+	txn := &Txn{}
+	for _, owner := range owners {
+		txn.Reads = append(txn.Reads, FormatKey(activationPrefix, owner))
+	}
+	for _, regionID := range regionIDs {
+		txn.Reads = append(txn.Reads, FormatKey(routePrefix, regionID), FormatKey(manifestPrefix, regionID))
+	}
+	result, err := CommitTxn(ctx, s.kv, txn)
+	if err != nil {
+		return nil, nil, err
+	}
+	activations := map[uint64]Activation{}
+	for index, owner := range owners {
+		if activations[owner], err = decodeActivation(result.Entries[index]); err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, nil, err
+		}
+	}
+	for entries := range slices.Chunk(result.Entries[len(owners):], 2) {
+		var region Region
+		if entries[0].Revision != 0 {
+			if err := cmp.Or(region.setRoute(entries[0]), region.setManifest(entries[1])); err != nil {
+				return nil, nil, err
+			}
+		}
+		regions = append(regions, region.applyActivations(func(owner uint64) Activation {
+			if _, isRead := activations[owner]; !isRead {
+				activations[owner], unreadOwners = Activation{}, append(unreadOwners, owner)
+			}
+			return activations[owner]
+		}))
+	}
+	return regions, unreadOwners, nil
+}
+
 func (r *Region) setRoute(entry *Entry) (err error) {
-	r.Route, err = decodeRecord[pb.Route](entry)
-	if err == nil {
-		r.Route.Version = entry.Revision
+	r.storedRoute = nil
+	if r.Route, err = decodeRecord[pb.Route](entry); err == nil {
+		r.Route.Version = cmp.Or(r.Route.Version, entry.Revision)
 	}
 	return err
 }
@@ -69,6 +104,14 @@ func (r *Region) setManifest(entry *Entry) (err error) {
 func (s *Store) CommitManifest(
 	ctx context.Context, incarnation uint64, manifest *pb.Manifest, revision int64, conditions ...*Condition,
 ) (newRevision int64, err error) {
+	return s.CommitManifestAndRoute(ctx, incarnation, manifest, nil, revision, conditions...)
+}
+
+// CommitManifestAndRoute is CommitManifest that also stores derivedRoute, unless that is nil.
+// The route keeps its version, so the catalog does not change.
+func (s *Store) CommitManifestAndRoute(
+	ctx context.Context, incarnation uint64, manifest *pb.Manifest, derivedRoute *pb.Route, revision int64, conditions ...*Condition,
+) (newRevision int64, err error) {
 	manifest = proto.CloneOf(manifest)
 	manifest.OperationId = drawRandomID()
 	put := NewPut(FormatKey(manifestPrefix, manifest.RegionId), manifest)
@@ -77,6 +120,9 @@ func (s *Store) CommitManifest(
 		Conditions: append([]*Condition{RequireRevision(put.Key, revision), live}, conditions...),
 		Puts:       []*Entry{put},
 		Background: true,
+	}
+	if derivedRoute != nil {
+		txn.Puts = append(txn.Puts, NewPut(FormatKey(routePrefix, derivedRoute.RegionId), derivedRoute))
 	}
 	result, err := s.commitOrRead(ctx, txn, []string{put.Key, live.Key})
 	switch {

@@ -179,17 +179,3 @@ func TestInvalidReplacementIsRefused(t *testing.T) {
 	}
 	requireStored(t, store, region.Route.RegionId, region)
 }
-
-func TestReplacementIsNotTakenForAnotherCommitOfItsFurtherPut(t *testing.T) {
-	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
-		a, b := registerServer(t, store, "a"), registerServer(t, store, "b")
-		region, put := createRegion(t, store, a), metastore.NewPut("log/1", &pb.LogState{IsFinal: true})
-		replacement := newReassignment(region, b, a.Incarnation)
-		replacement.Conditions, replacement.Puts = []*metastore.Condition{metastore.RequireRevision(put.Key, 0)}, []*metastore.Entry{put}
-		_, err := metastore.CommitTxn(t.Context(), store.GetKV(), &metastore.Txn{Conditions: replacement.Conditions, Puts: replacement.Puts})
-		require.NoError(t, err)
-		_, err = store.ReplaceRegions(t.Context(), replacement)
-		require.ErrorIs(t, err, metastore.ErrRejected)
-		requireStored(t, store, region.Route.RegionId, region)
-	})
-}

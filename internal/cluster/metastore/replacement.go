@@ -23,15 +23,16 @@ type Replacement struct {
 	// Caller is the live incarnation that owns Old. It is zero for a
 	// coordinator, which can reassign only the regions of expired incarnations.
 	Caller uint64
-	// ConfirmedExpiry is zero, or a fenced incarnation whose expiry the grantors have confirmed
-	// to this coordinator, its replicas at the latest through Puts. Its record need not say so yet.
+	// ConfirmedExpiry is zero, or a fenced incarnation whose expiry the grantors have
+	// confirmed to this coordinator. Its record need not say so yet.
 	ConfirmedExpiry uint64
+	// ActivationRevision is zero, or that of the activation of the owner of Old, as a coordinator
+	// has seen it before it read Old. A later activation changes no ManifestRevision.
+	ActivationRevision int64
 	// Conditions are further guards, which must stay false once they are false.
 	// A create needs RequireTable, and the table must change before one of its
 	// regions is deleted; otherwise a delayed attempt could create it again.
 	Conditions []*Condition
-	// Puts are further writes of the same transaction.
-	Puts []*Entry
 }
 
 // ReplaceRegions commits replacement atomically and returns the new regions as
@@ -185,11 +186,15 @@ func (r Replacement) buildTxn() ([]Region, *Txn) {
 	}
 	if r.Caller != 0 {
 		txn.Conditions = append(txn.Conditions, RequireLive(r.Caller))
+	} else if len(r.New) > 0 {
+		for _, owner := range listOwners(r.Old) {
+			txn.Conditions = append(txn.Conditions, RequireRevision(FormatKey(activationPrefix, owner), r.ActivationRevision))
+		}
 	}
 	for _, owner := range listOwners(r.New) {
 		txn.Conditions = append(txn.Conditions, RequireLive(owner))
 	}
-	txn.Conditions, txn.Puts = append(txn.Conditions, r.Conditions...), append(txn.Puts, r.Puts...)
+	txn.Conditions = append(txn.Conditions, r.Conditions...)
 	return regions, txn
 }
 
@@ -206,7 +211,7 @@ func (r Replacement) resolveFailure(txn *Txn, entries []*Entry) (revision int64,
 	for index, entry := range entries {
 		switch prefix, id := parseKey(entry.Key); {
 		case IsSatisfied(txn.Conditions[index], entry.Revision):
-		case prefix == manifestPrefix && entry.Revision != 0 && bytes.Equal(entry.Value, values[entry.Key]): // Only a manifest has an operation id.
+		case entry.Revision != 0 && bytes.Equal(entry.Value, values[entry.Key]):
 			return entry.Revision, nil
 		case prefix == manifestPrefix:
 			changedManifest = entry

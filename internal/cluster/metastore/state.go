@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -16,8 +18,10 @@ type State struct {
 	Servers      map[uint64]*pb.Server
 	Incarnations map[uint64]*pb.Incarnation
 	Regions      map[uint64]Region
-	Snapshots    map[uint64]Snapshot
-	Parts        map[uint64]SnapshotPart
+	// Activations is keyed by the failed incarnation. Regions includes their effects.
+	Activations map[uint64]Activation
+	Snapshots   map[uint64]Snapshot
+	Parts       map[uint64]SnapshotPart
 }
 
 // Change is the difference in one record. Old is the zero value for a created
@@ -42,7 +46,7 @@ type Changes struct {
 func newState() *State {
 	return &State{
 		Tables: map[uint64]Table{}, Servers: map[uint64]*pb.Server{}, Incarnations: map[uint64]*pb.Incarnation{},
-		Regions: map[uint64]Region{}, Snapshots: map[uint64]Snapshot{}, Parts: map[uint64]SnapshotPart{},
+		Regions: map[uint64]Region{}, Activations: map[uint64]Activation{}, Snapshots: map[uint64]Snapshot{}, Parts: map[uint64]SnapshotPart{},
 	}
 }
 
@@ -59,6 +63,8 @@ func (s *State) decodeEvents(events []Event) (*State, error) {
 			update.Snapshots[id], err = decodeEvent(event, decodeSnapshot)
 		case snapshotPartPrefix:
 			update.Parts[id], err = decodeEvent(event, decodePart)
+		case activationPrefix:
+			update.Activations[id], err = decodeEvent(event, decodeActivation)
 		case serverPrefix:
 			update.Servers[id], err = decodeEvent(event, decodeRecord[pb.Server])
 		case incarnationPrefix:
@@ -86,7 +92,27 @@ func (s *State) decodeEvents(events []Event) (*State, error) {
 			return nil, err
 		}
 	}
+	s.deriveRegions(update)
 	return update, nil
+}
+
+// deriveRegions adds the regions of new activations to update, and applies the activations to all of its regions.
+func (s *State) deriveRegions(update *State) {
+	for _, activation := range update.Activations {
+		for _, entry := range activation.GetEntries() {
+			if _, isUpdated := update.Regions[entry.RegionId]; !isUpdated {
+				update.Regions[entry.RegionId] = s.Regions[entry.RegionId]
+			}
+		}
+	}
+	for id, region := range update.Regions {
+		region = region.applyActivations(func(failed uint64) Activation { return cmp.Or(update.Activations[failed], s.Activations[failed]) })
+		// An equal route is no change, whether it is derived again or stored.
+		if old := s.Regions[id]; old.HasDerivedRoute && proto.Equal(old.Route, region.Route) {
+			region.Route = old.Route
+		}
+		update.Regions[id] = region
+	}
 }
 
 func decodeEvent[Record any](event Event, decode func(*Entry) (Record, error)) (record Record, err error) {
@@ -106,6 +132,7 @@ func (s *State) applyUpdate(update *State, revision int64) *Changes {
 		Snapshots:       applyRecords(s.Snapshots, update.Snapshots),
 		Parts:           applyRecords(s.Parts, update.Parts),
 	}
+	applyRecords(s.Activations, update.Activations)
 	s.Revision, s.Settings = revision, cmp.Or(update.Settings, s.Settings)
 	return changes
 }
@@ -141,6 +168,7 @@ func (s *State) deriveEvents(entries []*Entry) []Event {
 		deriveDeletes(s.Tables, tablePrefix, listedKeys),
 		deriveDeletes(s.Snapshots, snapshotPrefix, listedKeys),
 		deriveDeletes(s.Parts, snapshotPartPrefix, listedKeys),
+		deriveDeletes(s.Activations, activationPrefix, listedKeys),
 		deriveDeletes(s.Servers, serverPrefix, listedKeys),
 		deriveDeletes(s.Incarnations, incarnationPrefix, listedKeys),
 		deriveDeletes(s.Regions, routePrefix, listedKeys))

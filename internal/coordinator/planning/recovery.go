@@ -15,6 +15,7 @@ import (
 // RecoveryPlan is the outcome of planning the recovery of one incarnation.
 type RecoveryPlan struct {
 	// NewRegions replace OldRegions, index by index. A region that can have no owner yet is in neither.
+	// An unchanged manifest is the same pointer in both.
 	OldRegions, NewRegions []metastore.Region
 	// AddedLoads holds the load that each server receives.
 	AddedLoads map[uint64]Load
@@ -49,10 +50,11 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 		route := proto.CloneOf(region.Route)
 		route.ServerId, route.Incarnation, route.Epoch, route.Cause = owner.Id, owner.Incarnation, route.Epoch+1, pb.RouteCause_ROUTE_CAUSE_FAILURE
 		if !slices.Contains(manifest.ReplicaServerIds, owner.Id) {
+			manifest = proto.CloneOf(manifest)
 			manifest.ReplicaServerIds = p.selectReplicas(owner.Id, manifest.ReplicaServerIds, route.RegionId)
 		}
 		plan.OldRegions = append(plan.OldRegions, region.Region)
-		plan.NewRegions = append(plan.NewRegions, metastore.Region{Route: route, Manifest: manifest})
+		plan.NewRegions = append(plan.NewRegions, metastore.Region{Route: route, Manifest: manifest, ManifestRevision: region.ManifestRevision})
 	}
 	slices.Sort(plan.AbsentHolderIDs)
 	plan.AbsentHolderIDs = slices.Compact(plan.AbsentHolderIDs)
@@ -94,16 +96,19 @@ func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, pl
 	return slices.MinFunc(choices, func(a, b *Candidate) int { return cmp.Or(p.compareLoads(a, b), cmp.Compare(a.Id, b.Id)) })
 }
 
-// removeLostFiles returns a copy of manifest without the files whose loss an
+// removeLostFiles returns manifest, or a copy without the files whose loss an
 // operator accepted, and the servers that must return before the other files
 // can be read.
 func removeLostFiles(manifest *pb.Manifest, servers map[uint64]*pb.Server) (remaining *pb.Manifest, absentHolderIDs []uint64) {
-	remaining = proto.CloneOf(manifest)
-	remaining.RemoveLostFiles(func(reference *pb.FileReference) bool {
+	isLost := func(reference *pb.FileReference) bool {
 		isReadable, holderIDs := InspectCopies(reference.File, servers)
 		absentHolderIDs = append(absentHolderIDs, holderIDs...)
 		return !isReadable && len(holderIDs) == 0
-	})
+	}
+	if remaining = manifest; slices.ContainsFunc(manifest.ListAllFiles(), isLost) {
+		remaining = proto.CloneOf(manifest)
+		remaining.RemoveLostFiles(isLost)
+	}
 	return remaining, absentHolderIDs
 }
 

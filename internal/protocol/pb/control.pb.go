@@ -202,7 +202,7 @@ func (x *RegionTarget) GetEpoch() uint64 {
 }
 
 // PrepareRegionsRequest announces regions that the receiver will probably be
-// assigned, so that it can replay them during the lease wait.
+// assigned, so that it can load them meanwhile.
 type PrepareRegionsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
@@ -275,17 +275,20 @@ func (x *PrepareRegionsRequest) GetTakeover() *Takeover {
 	return nil
 }
 
-// Takeover is one server's part of a transaction that makes the log of a failed incarnation final
-// and assigns its regions. A stored route with the move_id of one of routes proves that it committed.
+// Takeover announces regions of a failed incarnation to their planned owner. A route with
+// the move_id of one of routes proves that its manifest, and any final_log, are stored.
 type Takeover struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	FailedIncarnation uint64                 `protobuf:"varint,1,opt,name=failed_incarnation,json=failedIncarnation,proto3" json:"failed_incarnation,omitempty"`
-	FinalLog          *LogState              `protobuf:"bytes,2,opt,name=final_log,json=finalLog,proto3" json:"final_log,omitempty"`
-	Routes            []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Set if routes are those of an Activation, which is stored together with this state of the log.
+	FinalLog *LogState `protobuf:"bytes,2,opt,name=final_log,json=finalLog,proto3" json:"final_log,omitempty"`
+	Routes   []*Route  `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// One for each of routes, without the receiver's log.
-	Manifests     []*Manifest `protobuf:"bytes,4,rep,name=manifests,proto3" json:"manifests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Manifests []*Manifest `protobuf:"bytes,4,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	// One for each of routes. An activation leaves these revisions of the manifests as they are.
+	ManifestRevisions []int64 `protobuf:"varint,5,rep,packed,name=manifest_revisions,json=manifestRevisions,proto3" json:"manifest_revisions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
@@ -342,6 +345,13 @@ func (x *Takeover) GetRoutes() []*Route {
 func (x *Takeover) GetManifests() []*Manifest {
 	if x != nil {
 		return x.Manifests
+	}
+	return nil
+}
+
+func (x *Takeover) GetManifestRevisions() []int64 {
+	if x != nil {
+		return x.ManifestRevisions
 	}
 	return nil
 }
@@ -1673,12 +1683,13 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x12\x1b\n" +
 	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\x121\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\x121\n" +
-	"\btakeover\x18\x04 \x01(\v2\x15.regiondb.v1.TakeoverR\btakeover\"\xce\x01\n" +
+	"\btakeover\x18\x04 \x01(\v2\x15.regiondb.v1.TakeoverR\btakeover\"\xfd\x01\n" +
 	"\bTakeover\x12-\n" +
 	"\x12failed_incarnation\x18\x01 \x01(\x04R\x11failedIncarnation\x122\n" +
 	"\tfinal_log\x18\x02 \x01(\v2\x15.regiondb.v1.LogStateR\bfinalLog\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x123\n" +
-	"\tmanifests\x18\x04 \x03(\v2\x15.regiondb.v1.ManifestR\tmanifests\"\x9e\x01\n" +
+	"\tmanifests\x18\x04 \x03(\v2\x15.regiondb.v1.ManifestR\tmanifests\x12-\n" +
+	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\x9e\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +

@@ -1347,7 +1347,7 @@ type Route struct {
 	Epoch       uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ServerId    uint64 `protobuf:"varint,6,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	Incarnation uint64 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Metastore revision of the last change. Set when read, not stored.
+	// Metastore revision of the last change. It is stored only if that is the revision of an Activation.
 	Version int64      `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	Cause   RouteCause `protobuf:"varint,9,opt,name=cause,proto3,enum=regiondb.v1.RouteCause" json:"cause,omitempty"`
 	// Random; identifies the announced move or takeover that stored this route. Otherwise zero.
@@ -1456,6 +1456,62 @@ func (x *Route) GetMoveId() uint64 {
 	return 0
 }
 
+// Activation gives regions of one failed incarnation to their successors, without a change of
+// their routes and manifests. Each successor stores both with its first commit.
+type Activation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by region_id.
+	Entries []*Activation_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// That of the new routes.
+	MoveId        uint64 `protobuf:"fixed64,2,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activation) Reset() {
+	*x = Activation{}
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activation) ProtoMessage() {}
+
+func (x *Activation) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activation.ProtoReflect.Descriptor instead.
+func (*Activation) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Activation) GetEntries() []*Activation_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Activation) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
 // Settings are the cluster-wide operator switches.
 type Settings struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1471,7 +1527,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1539,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1552,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settings) GetCompactionPaused() bool {
@@ -1538,7 +1594,7 @@ type ClientUsage struct {
 
 func (x *ClientUsage) Reset() {
 	*x = ClientUsage{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1606,7 @@ func (x *ClientUsage) String() string {
 func (*ClientUsage) ProtoMessage() {}
 
 func (x *ClientUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1619,7 @@ func (x *ClientUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientUsage.ProtoReflect.Descriptor instead.
 func (*ClientUsage) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClientUsage) GetName() string {
@@ -1606,7 +1662,7 @@ type CatalogDelta struct {
 
 func (x *CatalogDelta) Reset() {
 	*x = CatalogDelta{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1674,7 @@ func (x *CatalogDelta) String() string {
 func (*CatalogDelta) ProtoMessage() {}
 
 func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1687,7 @@ func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDelta.ProtoReflect.Descriptor instead.
 func (*CatalogDelta) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatalogDelta) GetSinceVersion() int64 {
@@ -1716,7 +1772,7 @@ type CatalogDeltaPart struct {
 
 func (x *CatalogDeltaPart) Reset() {
 	*x = CatalogDeltaPart{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1784,7 @@ func (x *CatalogDeltaPart) String() string {
 func (*CatalogDeltaPart) ProtoMessage() {}
 
 func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1797,7 @@ func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDeltaPart.ProtoReflect.Descriptor instead.
 func (*CatalogDeltaPart) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CatalogDeltaPart) GetTransferId() uint64 {
@@ -1781,7 +1837,7 @@ type StoredFile struct {
 
 func (x *StoredFile) Reset() {
 	*x = StoredFile{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1849,7 @@ func (x *StoredFile) String() string {
 func (*StoredFile) ProtoMessage() {}
 
 func (x *StoredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1862,7 @@ func (x *StoredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFile.ProtoReflect.Descriptor instead.
 func (*StoredFile) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredFile) GetIncarnation() uint64 {
@@ -1855,7 +1911,7 @@ type LogSource struct {
 
 func (x *LogSource) Reset() {
 	*x = LogSource{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1923,7 @@ func (x *LogSource) String() string {
 func (*LogSource) ProtoMessage() {}
 
 func (x *LogSource) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1936,7 @@ func (x *LogSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSource.ProtoReflect.Descriptor instead.
 func (*LogSource) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogSource) GetIncarnation() uint64 {
@@ -1893,6 +1949,75 @@ func (x *LogSource) GetIncarnation() uint64 {
 func (x *LogSource) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+// Entry applies while the region's route names the failed incarnation and epoch - 1.
+type Activation_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ServerId      uint64                 `protobuf:"varint,3,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activation_Entry) Reset() {
+	*x = Activation_Entry{}
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activation_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activation_Entry) ProtoMessage() {}
+
+func (x *Activation_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activation_Entry.ProtoReflect.Descriptor instead.
+func (*Activation_Entry) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Activation_Entry) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *Activation_Entry) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Activation_Entry) GetServerId() uint64 {
+	if x != nil {
+		return x.ServerId
+	}
+	return 0
+}
+
+func (x *Activation_Entry) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -2022,7 +2147,16 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x03R\aversion\x12-\n" +
 	"\x05cause\x18\t \x01(\x0e2\x17.regiondb.v1.RouteCauseR\x05cause\x12\x17\n" +
 	"\amove_id\x18\n" +
-	" \x01(\x06R\x06moveId\"\x98\x02\n" +
+	" \x01(\x06R\x06moveId\"\xd9\x01\n" +
+	"\n" +
+	"Activation\x127\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.regiondb.v1.Activation.EntryR\aentries\x12\x17\n" +
+	"\amove_id\x18\x02 \x01(\x06R\x06moveId\x1ay\n" +
+	"\x05Entry\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tserver_id\x18\x03 \x01(\x04R\bserverId\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\x98\x02\n" +
 	"\bSettings\x12+\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bR\x10compactionPaused\x12'\n" +
 	"\x0fbalancer_paused\x18\x02 \x01(\bR\x0ebalancerPaused\x12'\n" +
@@ -2105,7 +2239,7 @@ func file_regiondb_v1_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(Aggregator)(0),          // 0: regiondb.v1.Aggregator
 	(Right)(0),               // 1: regiondb.v1.Right
@@ -2125,28 +2259,30 @@ var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(*NodeVersion)(nil),      // 15: regiondb.v1.NodeVersion
 	(*Incarnation)(nil),      // 16: regiondb.v1.Incarnation
 	(*Route)(nil),            // 17: regiondb.v1.Route
-	(*Settings)(nil),         // 18: regiondb.v1.Settings
-	(*ClientUsage)(nil),      // 19: regiondb.v1.ClientUsage
-	(*CatalogDelta)(nil),     // 20: regiondb.v1.CatalogDelta
-	(*CatalogDeltaPart)(nil), // 21: regiondb.v1.CatalogDeltaPart
-	(*StoredFile)(nil),       // 22: regiondb.v1.StoredFile
-	(*LogSource)(nil),        // 23: regiondb.v1.LogSource
-	nil,                      // 24: regiondb.v1.Table.GrantsEntry
-	nil,                      // 25: regiondb.v1.Table.AttributesEntry
-	nil,                      // 26: regiondb.v1.AttributeChange.SetAttributesEntry
-	nil,                      // 27: regiondb.v1.Settings.ClientLimitsEntry
+	(*Activation)(nil),       // 18: regiondb.v1.Activation
+	(*Settings)(nil),         // 19: regiondb.v1.Settings
+	(*ClientUsage)(nil),      // 20: regiondb.v1.ClientUsage
+	(*CatalogDelta)(nil),     // 21: regiondb.v1.CatalogDelta
+	(*CatalogDeltaPart)(nil), // 22: regiondb.v1.CatalogDeltaPart
+	(*StoredFile)(nil),       // 23: regiondb.v1.StoredFile
+	(*LogSource)(nil),        // 24: regiondb.v1.LogSource
+	nil,                      // 25: regiondb.v1.Table.GrantsEntry
+	nil,                      // 26: regiondb.v1.Table.AttributesEntry
+	nil,                      // 27: regiondb.v1.AttributeChange.SetAttributesEntry
+	(*Activation_Entry)(nil), // 28: regiondb.v1.Activation.Entry
+	nil,                      // 29: regiondb.v1.Settings.ClientLimitsEntry
 }
 var file_regiondb_v1_metadata_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Family.aggregator:type_name -> regiondb.v1.Aggregator
 	8,  // 1: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
 	9,  // 2: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
 	5,  // 3: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
-	24, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
-	25, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
+	25, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
+	26, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
 	13, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
 	12, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
 	11, // 8: regiondb.v1.Table.last_grant_change:type_name -> regiondb.v1.GrantChange
-	26, // 9: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
+	27, // 9: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
 	6,  // 10: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
 	15, // 11: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
 	3,  // 12: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
@@ -2154,18 +2290,19 @@ var file_regiondb_v1_metadata_proto_depIdxs = []int32{
 	7,  // 14: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
 	2,  // 15: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
 	4,  // 16: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
-	27, // 17: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
-	17, // 18: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
-	10, // 19: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
-	14, // 20: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
-	18, // 21: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
-	21, // 22: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
-	1,  // 23: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	28, // 17: regiondb.v1.Activation.entries:type_name -> regiondb.v1.Activation.Entry
+	29, // 18: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
+	17, // 19: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
+	10, // 20: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
+	14, // 21: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
+	19, // 22: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
+	22, // 23: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
+	1,  // 24: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metadata_proto_init() }
@@ -2179,7 +2316,7 @@ func file_regiondb_v1_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metadata_proto_rawDesc), len(file_regiondb_v1_metadata_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

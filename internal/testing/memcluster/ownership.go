@@ -2,6 +2,8 @@ package memcluster
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -17,21 +19,26 @@ type ownershipChecker struct {
 }
 
 func (c ownershipChecker) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResult, error) {
-	var leasedRoutes []*pb.Route
+	var formerOwners []uint64
 	for _, put := range txn.Puts {
-		next, previous := &pb.Route{}, &pb.Route{}
+		if failed, isActivation := strings.CutPrefix(put.Key, "activation/"); isActivation {
+			incarnation, _ := strconv.ParseUint(failed, 16, 64)
+			formerOwners = append(formerOwners, incarnation)
+		}
+		// A route with a version is that of an earlier activation.
+		next := &pb.Route{}
 		if !strings.HasPrefix(put.Key, "route/") || metastore.DecodeValue(&metastore.Entry{Value: put.Value, Revision: 1}, next) != nil ||
-			next.Cause != pb.RouteCause_ROUTE_CAUSE_FAILURE {
+			next.Cause != pb.RouteCause_ROUTE_CAUSE_FAILURE || next.Version != 0 {
 			continue
 		}
-		if entry, err := metastore.GetEntry(ctx, c.WatchableKV, put.Key); err == nil && metastore.DecodeValue(entry, previous) == nil &&
-			c.cluster.isLeaseHeld(previous.Incarnation) {
-			leasedRoutes = append(leasedRoutes, previous)
+		if previous, err := metastore.NewStore(c.WatchableKV).GetRegions(ctx, []uint64{next.RegionId}); err == nil && previous[0].Route != nil {
+			formerOwners = append(formerOwners, previous[0].Route.Incarnation)
 		}
 	}
+	index := slices.IndexFunc(formerOwners, c.cluster.isLeaseHeld)
 	result, err := c.WatchableKV.Txn(ctx, txn)
-	if len(leasedRoutes) > 0 && result.GetCommitted() {
-		c.cluster.t.Errorf("region %d was reassigned while incarnation %d held its lease", leasedRoutes[0].RegionId, leasedRoutes[0].Incarnation)
+	if index >= 0 && result.GetCommitted() {
+		c.cluster.t.Errorf("a region was reassigned while incarnation %d held its lease", formerOwners[index])
 	}
 	return result, err
 }

@@ -10,12 +10,12 @@ var takeoverMutants = []mutant{
 	},
 	{
 		"takeover: the routes commit against the sealed revision of the log",
-		"coordinator/takeover.go", "= logTxn.Conditions, logTxn.Puts", "= nil, logTxn.Puts",
+		"cluster/metastore/activation.go", "finalLog.Conditions...", "finalLog.Conditions[:0]...",
 		"server", "YieldsToALaterStateOfTheLog",
 	},
 	{
 		"takeover: the routes commit with the final log",
-		"coordinator/takeover.go", "= logTxn.Conditions, logTxn.Puts", "= logTxn.Conditions, nil",
+		"cluster/metastore/activation.go", "finalLog.Puts...", "finalLog.Puts[:0]...",
 		"server", "TakeoverIsOneTransaction",
 	},
 	{
@@ -34,9 +34,44 @@ var takeoverMutants = []mutant{
 		"server", "SuccessorThatDiesAfterItsFirst",
 	},
 	{
-		"takeover: an equal final log is no proof of the commit",
-		"cluster/metastore/replacement.go", "prefix == manifestPrefix && entry.Revision != 0", "entry.Revision != 0",
-		"cluster/metastore", "AnotherCommitOfItsFurtherPut",
+		"takeover: an activation names the epoch",
+		"cluster/metastore/activation.go", "|| activation.Entries[index].Epoch != r.Route.Epoch+1", "",
+		"cluster/metastore", "UndoesNoMove",
+	},
+	{
+		"takeover: an activation needs live successors",
+		"cluster/metastore/activation.go", "range listOwners(regions)", "range listOwners(nil)",
+		"cluster/metastore", "RequiresLiveSuccessors",
+	},
+	{
+		"takeover: an activation names only successors that reply",
+		"coordinator/takeover.go", "_, regions := r.listRepliedRegions()", "regions := r.plan.NewRegions",
+		"server", "NoRegionToAnUnreachableSuccessor",
+	},
+	{
+		"takeover: an activation adds the log of the successor",
+		"cluster/metastore/activation.go", "logs[len(logs)-1].Epoch < entry.Epoch", "false",
+		"server", "SuccessorThatDiesAfterItsFirst",
+	},
+	{
+		"takeover: a reassignment fails after an activation that it has not seen",
+		"cluster/metastore/replacement.go", "} else if len(r.New) > 0 {", "} else if false {",
+		"cluster/metastore", "PrecedesAnActivation",
+	},
+	{
+		"takeover: an activation stays until its routes are stored",
+		"cluster/metastore/activation.go", "route.Epoch < entry.Epoch", "false",
+		"server", "ActivationOutlastsALeader",
+	},
+	{
+		"takeover: a stored route keeps the version of its activation",
+		"cluster/metastore/regions.go", "cmp.Or(r.Route.Version, entry.Revision)", "entry.Revision",
+		"server", "WithoutACatalogChange",
+	},
+	{
+		"takeover: an activation needs cluster version 4",
+		"coordinator/takeover.go", ">= clusterversion.V4", ">= clusterversion.V3",
+		"server", "Version3StoresNoActivation",
 	},
 	{
 		"a watch reports only a departure that is newer than the client's catalog",
