@@ -248,7 +248,7 @@ func (s segmentRecords) applyRecords(fragments *assembler, apply func(sequence u
 }
 
 // readChunk returns the first successful reply and its server. It asks the live
-// servers first, and one more after each failure or hedgeDelay.
+// servers first, and one more after each failure, after hedgeDelay, and when the last one is fenced.
 func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, uint64, error) {
 	type readResult struct {
 		serverID uint64
@@ -258,13 +258,23 @@ func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request 
 	readContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	results := make(chan readResult, len(serverIDs))
-	remainingIDs := e.sortLiveFirst(serverIDs)
+	remainingIDs := serverIDs
 	awaitError := &AwaitError{
 		Incarnation: request.Incarnation, ServerIDs: slices.Sorted(slices.Values(serverIDs)), isCorrupt: true, position: request.StartPosition,
 	}
 	for failureCount := 0; failureCount < len(serverIDs); {
 		var hedge <-chan time.Time
+		var departed chan struct{}
 		if len(remainingIDs) > 0 {
+			remainingIDs = e.sortLiveFirst(remainingIDs)
+			// A takeover can be announced before the directory has the fences of a rack.
+			if serverID := remainingIDs[0]; len(remainingIDs) > 1 && e.Directory.GetServer(serverID).GetLive() {
+				departed = make(chan struct{})
+				go func() {
+					defer close(departed)
+					e.waitForDeparture(readContext, serverID)
+				}()
+			}
 			go func(serverID uint64) {
 				response, err := e.readFromServer(readContext, serverID, request)
 				results <- readResult{serverID, response, err}
@@ -280,6 +290,7 @@ func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request 
 			awaitError.isCorrupt = awaitError.isCorrupt && rpc.GetCode(result.err) == rpc.CodeCorrupt
 			failureCount++
 		case <-hedge:
+		case <-departed:
 		}
 	}
 	if err := ctx.Err(); err != nil {

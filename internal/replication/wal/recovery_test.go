@@ -418,3 +418,23 @@ func TestUndecidedTailNeverGrows(t *testing.T) {
 		require.Len(c, log.requireRecovery(), 6)
 	})
 }
+
+func TestReplayLeavesASilentServerAtItsFence(t *testing.T) {
+	for silentIndex := range 3 {
+		runCluster(t, 5, 1, func(c *testCluster) {
+			log := c.startLog(c.nodes[0])
+			log.writeRecords(10, 100)
+			c.killNode(c.nodes[0])
+			c.fenceNode(c.nodes[0])
+			require.NoError(c, log.recoverLog())
+			silentID := log.getStoredState().ClosedSegments[0].ServerIds[silentIndex]
+			silent := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.record.Id == silentID })]
+			c.fabric.Isolate(silent.name)
+			time.AfterFunc(10*time.Millisecond, func() { c.fenceNode(silent) })
+			startTime := time.Now()
+			require.Len(c, log.requireRecovery(), 10)
+			require.Less(c, time.Since(startTime), hedgeDelay/2)
+			time.Sleep(hedgeDelay)
+		})
+	}
+}
