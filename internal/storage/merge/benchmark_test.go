@@ -181,6 +181,23 @@ func BenchmarkReadings(b *testing.B) {
 			page.PermitsSections = false
 			lastSeconds := int64(firstReadingSeconds + 900*set.fileCount*set.readingCount)
 			measure("last hour", &row.Selection{TimeRange: row.TimeRange{Start: (lastSeconds - 3600) * 1e6}}, nil, false)
+			b.Run("newest", func(b *testing.B) { files.measureNewestReading(b, set.meterCount) })
 		})
 	}
+}
+
+func (s *store) measureNewestReading(b *testing.B, meterCount int) {
+	var page row.PageBuilder
+	query, ranges := s.newQuery(nil), make([]row.Range, meterCount)
+	for meter := range ranges {
+		ranges[meter] = row.NewPrefixRange(formatReadingKey(meter, 0)[:11])
+	}
+	start := getCPUTime(b)
+	for b.Loop() {
+		page.Reset(page.GetBuffer()[:0])
+		if _, _, err := s.reader.Scan(query, ranges[rand.IntN(meterCount)], true, merge.Limits{RowCount: 1}, &page); err != nil || page.GetRowCount() != 1 {
+			b.Fatalf("rowCount=%d, error=%v", page.GetRowCount(), err)
+		}
+	}
+	b.ReportMetric(float64(getCPUTime(b)-start)/float64(b.N), "ns/row")
 }

@@ -20,6 +20,8 @@ type blockCursor struct {
 	keys [2][]byte
 	// credit is the number of rows by which the recent moves have exceeded the break-even length.
 	credit int
+	// writesTimestamps is that of scanRules.
+	writesTimestamps bool
 
 	// The other fields describe the plannedGeneration of block, under the rules of the scan.
 	plannedGeneration uint64
@@ -71,7 +73,6 @@ func (b *blockCursor) planBlock(combiner *Combiner) {
 	b.plannedGeneration, b.recordEnd, b.verdicts = block.Generation, 0, b.verdicts[:0]
 	var columnSet uint64
 	var minTimestamps [columnar.MaxColumnCount]int64
-	var rule familyRule
 	selected, hasDenseColumn := combiner.selection.TimeRange, false
 	isRetained := selected.Contains(block.MinTimestamp) && selected.Contains(block.MaxTimestamp)
 	for position := range block.Columns {
@@ -79,7 +80,7 @@ func (b *blockCursor) planBlock(combiner *Combiner) {
 		if !combiner.hasAllColumns && !combiner.selection.HasColumn(column.Column) {
 			continue
 		}
-		if rule = combiner.retention.getRule(column.Family); rule.maxVersions > 0 {
+		if rule := combiner.retention.getRule(column.Family); rule.maxVersions > 0 {
 			columnSet |= 1 << position
 			minTimestamps[position] = combiner.getExpiryTime() - rule.ttl
 			isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]
@@ -88,15 +89,17 @@ func (b *blockCursor) planBlock(combiner *Combiner) {
 	}
 	b.vectors.Reset(block, columnSet)
 	b.layout = block.AppendLayout(b.layout[:0], columnSet)
-	if !isRetained || !hasDenseColumn || !block.HasUniformState() || b.judgeState(block.GetState(0), combiner) != 0 {
-		b.judgeRows(combiner, &minTimestamps, isRetained)
+	// A row that has a number in some column is plain, and a plain row has a cell.
+	hasDecidedStates := block.HasUniformState() && b.judgeState(block.GetState(0)) == 0 || hasDenseColumn && b.judgeState(int64(row.MultiTimestamp)) == 0
+	if !isRetained || !hasDecidedStates || !hasDenseColumn && !b.vectors.HasAllColumns() {
+		b.judgeRows(combiner, &minTimestamps, isRetained, hasDecidedStates)
 	}
 }
 
 // judgeState returns verdictUndecided for a row that is not its selected columns as they are stored.
-func (b *blockCursor) judgeState(state int64, combiner *Combiner) verdict {
+func (b *blockCursor) judgeState(state int64) verdict {
 	// The record of such a row has the lowest timestamp of all its cells, selected or not.
-	hasForeignTimestamp := row.Flags(state)&row.MultiTimestamp != 0 && !b.vectors.HasAllColumns() && !combiner.selection.KeysOnly
+	hasForeignTimestamp := row.Flags(state)&row.MultiTimestamp != 0 && !b.vectors.HasAllColumns() && b.writesTimestamps
 	if !columnar.IsPlainState(state) || hasForeignTimestamp {
 		return verdictUndecided
 	}
@@ -104,26 +107,23 @@ func (b *blockCursor) judgeState(state int64, combiner *Combiner) verdict {
 }
 
 // judgeRows fills verdicts. A cell of a column has expired if it is below that column's element of minTimestamps.
-func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps *[columnar.MaxColumnCount]int64, isRetained bool) {
+func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps *[columnar.MaxColumnCount]int64, isRetained, hasDecidedStates bool) {
 	block, count, selected := b.block, b.block.GetCount(), combiner.selection.TimeRange
 	b.verdicts, b.scratch = slices.Grow(b.verdicts, count)[:count], slices.Grow(b.scratch[:0], count)[:count]
 	verdicts, scratch := b.verdicts, b.scratch
 	clear(verdicts)
-	if !block.HasUniformState() || b.judgeState(block.GetState(0), combiner) != 0 {
+	if !hasDecidedStates {
 		block.DecodeStates(0, scratch)
 		for index, state := range scratch {
-			verdicts[index] = b.judgeState(state, combiner)
+			verdicts[index] = b.judgeState(state)
 		}
 	}
-	var previous *columnar.Column
+	firstPosition := bits.TrailingZeros64(b.vectors.ColumnSet)
 	for position, column := range b.vectors.IterateColumns() {
-		isAlike := previous != nil && previous.HasOnlyNumbers() && previous.HasRowTimestamps() && column.HasRowTimestamps() &&
-			minTimestamps[position] == minTimestamps[bits.TrailingZeros64(b.vectors.ColumnSet)]
-		if isAlike {
+		// A cell with the timestamp and the TTL of its row's first cell has the verdict of that.
+		if first := &block.Columns[firstPosition]; column != first && first.HasOnlyNumbers() && first.HasRowTimestamps() && column.HasRowTimestamps() &&
+			minTimestamps[position] == minTimestamps[firstPosition] {
 			continue
-		}
-		if previous == nil {
-			previous = column
 		}
 		codes := b.vectors.GetCodes(position)[:count]
 		if isRetained {
@@ -187,7 +187,7 @@ func (m *merger) tryBlock() (bool, error) {
 	if _, err := winner.decodeDelta(nil); err != nil || !m.enterBlock() {
 		return false, err
 	}
-	winner.inBlock.credit = initialCredit
+	winner.inBlock.credit, winner.inBlock.writesTimestamps = initialCredit, m.writesTimestamps
 	return true, nil
 }
 

@@ -16,9 +16,9 @@ const (
 	recordWindowRowCount = 256
 	// maxRunBytes bounds what a run adds to a page before its memory is charged.
 	maxRunBytes = 32 << 10
-	// reducedRowBytes is the size that a row of a run counts for in a reduced page. Such a page
-	// then takes about as long as one of other rows.
-	reducedRowBytes = 4
+	// In a reduced page, a row of a run counts for its stored size over storedByteRatio, and for at least
+	// minReducedRowBytes. Such a page then takes about as long as one of other rows, cached or not.
+	storedByteRatio, minReducedRowBytes = 4, 4
 )
 
 // passRun takes the rows from the winner's on that are in its block and in no other source, up to
@@ -85,6 +85,7 @@ func (m *merger) measureBlockRun() int {
 func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilder) (rowCount int) {
 	current, step := r.merger.winner.inBlock, r.merger.step
 	if r.runReducer != nil {
+		reducedRowBytes := max(len(current.block.GetEncoding())/(storedByteRatio*current.block.GetCount()), minReducedRowBytes)
 		page.ExtendPage(r.runReducer.ReduceRun(page.GetBuffer(), &current.vectors, index, index+maxRowCount), maxRowCount, reducedRowBytes*maxRowCount)
 		return maxRowCount
 	}

@@ -59,6 +59,8 @@ type scanRules struct {
 	// blockCombiner is nil unless cursors may enter blocks.
 	blockCombiner     *Combiner
 	breakEvenRowCount int
+	// writesTimestamps is set if the page has records with cells.
+	writesTimestamps bool
 }
 
 // maxLookaheadCount covers a usual block.

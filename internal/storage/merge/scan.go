@@ -88,7 +88,7 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 // selectScanRules also sets runReducer.
 func (r *Reader) selectScanRules(page *row.PageBuilder) scanRules {
 	selection := &r.combiner.selection
-	rules := scanRules{timeRange: selection.TimeRange, breakEvenRowCount: pageBreakEvenRowCount}
+	rules := scanRules{timeRange: selection.TimeRange, breakEvenRowCount: pageBreakEvenRowCount, writesTimestamps: !page.HasReducer() && !selection.KeysOnly}
 	r.runReducer, _ = page.GetReducer().(RunReducer)
 	if r.runReducer != nil {
 		rules.breakEvenRowCount = reducerBreakEvenRowCount

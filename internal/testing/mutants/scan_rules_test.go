@@ -86,7 +86,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, a row without a selected cell is omitted",
-		"storage/merge/block_cursor.go", "hasDenseColumn || column.HasOnlyNumbers()", "true",
+		"storage/merge/block_cursor.go", " || !hasDenseColumn && !b.vectors.HasAllColumns()", "",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -96,7 +96,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, a record has no timestamp of an unselected cell",
-		"storage/merge/block_cursor.go", "!b.vectors.HasAllColumns() && ", "false && ",
+		"storage/merge/block_cursor.go", " && b.writesTimestamps", " && false",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -106,7 +106,17 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, a column with its own TTL is judged",
-		"storage/merge/block_cursor.go", "minTimestamps[position] == minTimestamps[bits.TrailingZeros64(b.vectors.ColumnSet)]", "bits.UintSize > 0",
+		"storage/merge/block_cursor.go", "minTimestamps[position] == minTimestamps[firstPosition]", "true",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a row's first cell decides for others only if it is present",
+		"storage/merge/block_cursor.go", " && first.HasOnlyNumbers()", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: run, a block with a row that is not plain is judged by row",
+		"storage/merge/block_cursor.go", "|| hasDenseColumn && b.judgeState", "|| b.judgeState",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
