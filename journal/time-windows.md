@@ -8,16 +8,16 @@ With size tiers alone, a region's oldest file spans years. Its first cell expire
 
 ## Result
 
-`TestCostOfAppendsDoesNotGrowWithTheStoredYears` ages regions of the main job under the real policy, with 12.5 bytes a row and 1% corrections. It models the files' contents, and stores no row. Each line is the last simulated year, at 3,333 and at 72,000 appends a second.
+`TestCostOfAppendsDoesNotGrowWithTheStoredYears` ages regions of the main job under the real policy, with 12.5 bytes a row, 1% corrections and a log of 256 MiB. It models the files' contents, and stores no row. Each line is the last simulated year, at 3,333 and at 72,000 appends a second.
 
 | Case | Writes per row | Mean files | Largest output, MB | Regions, thousands |
 | --- | --- | --- | --- | --- |
-| One window, TTL of five years (before) | 277; 206 | 8; 10 | 821; 424 | 8; 256 |
-| Windows, first year | 6.2; 6.0 | 12; 12 | 13; 293 | 8; 8 |
-| Seventh year | 6.4; 6.0 | 85; 85 | 13; 73 | 8; 32 |
-| TTL of five years | 8.1; 8.0 | 66; 66 | 13; 73 | 8; 32 |
-| With the main job's deletions, and a week | 303; 308 | 65; 65 | 13; 128 | 8; 32 |
-| The same with a deadline of 90 days | 26; 26 | 66; 66 | 14; 128 | 8; 32 |
+| One window, TTL of five years (before) | 277; 212 | 8; 10 | 821; 425 | 8; 256 |
+| Windows, first year | 6.2; 7.0 | 12; 13 | 13; 293 | 8; 8 |
+| Seventh year | 6.4; 6.7 | 85; 85 | 13; 73 | 8; 32 |
+| TTL of five years | 8.1; 8.6 | 66; 67 | 13; 73 | 8; 32 |
+| With the main job's deletions, and a week | 303; 306 | 65; 66 | 13; 128 | 8; 32 |
+| The same with a deadline of 90 days | 26; 27 | 66; 67 | 14; 128 | 8; 32 |
 
 So windows alone remove the cost of expiry, and only the deadline lowers that of scattered deletions. Copying untouched blocks saves the CPU of a purge, but no byte of writing.
 
@@ -73,7 +73,20 @@ Each tick still visits every region, for its TTL clock, its request ids and its 
 
 ## The log's cap
 
-Every region flushes once per cap, so a fixed 256 MiB made flushes grow with regions times writes. The cap is now 40% of the engine's memory, at which memtables reach their own share. It ends at 2 GiB, because a replay without standbys and the start of a server read the whole log. While full disks refuse writes it is 256 MiB again, which fits their reserves.
+Every region flushes once per cap, so a fixed 256 MiB made flushes grow with regions times writes. The cap may now reach 40% of the engine's memory, at which memtables reach their own share, or 2 GiB. With 1,333 regions, 13,300 writes a second and 3 GiB, a server flushes 5.2 times a second instead of 14 (one run). While full disks refuse writes the cap is 256 MiB again, which fits their reserves.
+
+The price is the replay without standbys. Three such servers on two cores were killed together, one run each:
+
+| Log of each server | Concurrent replays | Replay, s | Until all serve, s |
+| --- | --- | --- | --- |
+| 256 MiB | 32 | 5.9 | 15 |
+| 480 MB | 32 | 12.6 | 40 |
+| 480 MB | 512 | 19.4 | 23 |
+| 590 MB, of small rows | 32 | not measured | 54 |
+
+I had suspected that a log above the holders' cache of 256 MiB is read again for each group of 32 regions. But the replay grew about in proportion, and larger groups were slower. The rest of the start varied widely, and was not traced.
+
+The cap first followed memory alone (106ed2c9). That would have made the main job's replay 3.5 times longer, to save 6 commits a second. So it rises above 256 MiB only by 1 MiB for each region.
 
 ## A separate journal
 

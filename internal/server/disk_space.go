@@ -21,6 +21,8 @@ const (
 	// Three logs of smallLogBytes fit a disk's reserve. largeLogBytes bounds a replay without
 	// standbys, and the journal that a server reads at its start.
 	smallLogBytes, largeLogBytes = 256 << 20, 2 << 30
+	// Each region flushes once per cap. Flushes above logBytesPerRegion would save few commits, and prolong a replay.
+	logBytesPerRegion = 1 << 20
 	// A disk holds about three logs, in a journal of up to twice their size. On a small disk
 	// each log is limited to 1/logCapacityDivisor of it, so that they fit its reserve.
 	logCapacityDivisor = 64
@@ -41,12 +43,14 @@ func (config *Config) setLogLimits() {
 	}
 }
 
-// getMaxLogBytes lowers the cap while full disks refuse writes, because the log then uses their reserves.
+// getMaxLogBytes returns the cap that is in force. It is small while full disks refuse writes,
+// because the log then uses their reserves.
 func (s *Server) getMaxLogBytes() uint64 {
-	if s.engine.IsOutOfSpace() {
-		return min(s.config.MaxLogBytes, smallLogBytes)
+	neededBytes := uint64(smallLogBytes)
+	if !s.engine.IsOutOfSpace() {
+		neededBytes = max(neededBytes, uint64(s.engine.GetRegionCount())*logBytesPerRegion)
 	}
-	return s.config.MaxLogBytes
+	return min(s.config.MaxLogBytes, neededBytes)
 }
 
 // checkSpace returns an error if full disks leave fewer than three machines for new files, or

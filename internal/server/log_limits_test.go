@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
 )
@@ -30,11 +32,16 @@ func TestLogCapFollowsMemoryAndDisk(t *testing.T) {
 	}
 }
 
-func TestLogCapFitsTheReserveOfFullDisks(t *testing.T) {
+func TestLogCapFollowsTheRegionsUnlessDisksAreFull(t *testing.T) {
 	fixture := regiontest.NewFixture(region.Config{})
 	defer fixture.Close()
 	s := &Server{config: Config{MaxLogBytes: largeLogBytes}, engine: fixture.Engine}
-	require.EqualValues(t, largeLogBytes, s.getMaxLogBytes())
+	require.EqualValues(t, smallLogBytes, s.getMaxLogBytes())
+	for range 300 {
+		_, err := fixture.CreateRegion(row.Range{}, &pb.Schema{})
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 300<<20, s.getMaxLogBytes())
 	s.engine.SetSpaceError(errors.New("the disk is full"))
 	require.EqualValues(t, smallLogBytes, s.getMaxLogBytes())
 }

@@ -25,7 +25,7 @@ const (
 	// There is one deletion per 144 appends, and 195 pages of scans a second, each with 35 obsolete rows.
 	deletionShare, pagesPerSecond, skippedPerPage = 1.0 / 144, 195, 35
 	// These are the server's and the balancer's limits.
-	logCapBytes, maxWindowBytes, maxRegionBytes = 2 << 30, 1 << 30, 8 << 30
+	minLogBytes, maxWindowBytes, maxRegionBytes = 256 << 20, 1 << 30, 8 << 30
 	epoch                                       = 50 * year
 )
 
@@ -149,7 +149,7 @@ func (r *agingRegion) recordSample(interval time.Duration) {
 
 func simulateYears(s scenario) (totals lastYear) {
 	const lineageCount = 2
-	interval := min(time.Hour, time.Duration(float64(time.Second)*logCapBytes*serverCount/logRecordBytes/s.appendsPerSecond))
+	interval := min(time.Hour, time.Duration(float64(time.Second)*minLogBytes*serverCount/logRecordBytes/s.appendsPerSecond))
 	for seed := range uint64(lineageCount) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		schema := &pb.Schema{Families: []*pb.Family{{TtlMicroseconds: s.ttl.Microseconds()}}, ErasureDeadlineMicroseconds: s.erasureDeadline.Microseconds()}

@@ -171,6 +171,9 @@ func (e *Engine) GetImpairment() string {
 	return ""
 }
 
+// GetRegionCount returns the number of open regions.
+func (e *Engine) GetRegionCount() int { return len(e.listRegions()) }
+
 func (e *Engine) listRegions() []*Region {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
