@@ -24,6 +24,9 @@ const (
 	minSliceDuration, maxSliceDuration = time.Millisecond, 10 * time.Millisecond
 	// The workers are stalled if none has begun a callback for between half of stallTimeout and all of it.
 	stallTimeout = 2 * time.Millisecond
+	// Beyond maxStalledCount stalled workers, each callback gets a goroutine, because it may need their mutex.
+	// Fewer are common on a machine without idle cores.
+	maxStalledCount = 2
 	// endEvents remain set until a read has reported the end of the stream.
 	endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 )
@@ -45,8 +48,7 @@ type eventLoop struct {
 	// workerCount excludes the waiter, and the workers that have detached or stalled.
 	workerCount int
 	hasWaiter   bool
-	// While stalledCount workers are blocked in a callback, each callback gets a goroutine, because it
-	// may need the same mutex. Those workers belong to an earlier generation.
+	// stalledCount counts the workers of earlier generations, which the watchdog has replaced.
 	stalledCount, generation int
 	// These are values of getLoopTime.
 	watchdogResetTime, workerStartTime time.Duration
@@ -260,7 +262,7 @@ func (w *loopWorker) runWorker() {
 func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	l := w.loop
 	conn := l.popConnection()
-	if l.stalledCount > 0 {
+	if l.stalledCount > maxStalledCount {
 		l.goroutines.StartTask(func() { l.runCallbackAlone(conn) })
 		return getLoopTime()
 	}
