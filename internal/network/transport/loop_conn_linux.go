@@ -17,6 +17,8 @@ import (
 // descriptor, and so wakes no thread for it.
 type loopConn struct {
 	descriptor uintptr
+	// tag tells its events from those that a worker has polled for an earlier connection with descriptor.
+	tag int32
 
 	// These fields require the mutex of loop.
 	next      *loopConn
@@ -86,7 +88,7 @@ func moveToEventLoop(conn *tcpConn) net.Conn {
 	moved := &loopConn{descriptor: uintptr(descriptor), loop: loop, localAddress: conn.LocalAddr(), remoteAddress: conn.RemoteAddr()}
 	moved.readSide.signals, moved.writeSide.signals = make(chan struct{}, 1), make(chan struct{}, 1)
 	loop.setConnection(moved.descriptor, moved)
-	if loop.poller.addDescriptor(descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP) != nil {
+	if loop.poller.addDescriptor(descriptor, moved.tag, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP) != nil {
 		_ = moved.Close()
 		return conn
 	}

@@ -40,8 +40,9 @@ type eventLoop struct {
 	watchdog   wakeup.Timer
 	goroutines syncutil.WorkerGroup
 
-	mutex sync.Mutex
-	conns []*loopConn // by descriptor
+	mutex   sync.Mutex
+	conns   []*loopConn // by descriptor
+	lastTag int32
 	// first and last delimit the FIFO of readyCount connections.
 	first, last *loopConn
 	readyCount  int
@@ -87,22 +88,24 @@ func startEventLoop() (*eventLoop, error) {
 	return l, nil
 }
 
-// setConnection routes the events of descriptor to conn, which may be nil. An event of an
-// earlier connection with that descriptor only causes a read that finds nothing.
+// setConnection routes the events of descriptor to conn, which may be nil.
 func (l *eventLoop) setConnection(descriptor uintptr, conn *loopConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for int(descriptor) >= len(l.conns) {
 		l.conns = append(l.conns, nil)
 	}
-	l.conns[descriptor] = conn
+	if l.conns[descriptor] = conn; conn != nil {
+		l.lastTag++
+		conn.tag = l.lastTag
+	}
 }
 
 // The methods of eventLoop below require its mutex, except runWatchdog and runCallbackAlone.
 
 func (l *eventLoop) dispatchEvents(buffer *eventBuffer, now time.Duration) {
 	for _, event := range buffer.events[:buffer.count] {
-		if int(event.Fd) >= len(l.conns) || l.conns[event.Fd] == nil {
+		if int(event.Fd) >= len(l.conns) || l.conns[event.Fd] == nil || l.conns[event.Fd].tag != event.Pad {
 			continue
 		}
 		conn := l.conns[event.Fd]

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 const loopTestTimeout = time.Minute
@@ -140,6 +141,20 @@ func TestLoopReportsAnEndOfStreamBehindData(t *testing.T) {
 	accepted := conn.(*loopConn)
 	require.NoError(t, accepted.SetReadDeadline(time.Now().Add(loopTestTimeout)))
 	require.ErrorIs(t, accepted.WatchReadable(func(worker LoopWorker) error { return echoOnce(accepted, worker) }), io.EOF)
+}
+
+// Otherwise the new connection would be read without end.
+func TestEndEventOfAClosedConnectionSkipsTheNextWithItsDescriptor(t *testing.T) {
+	loop, closed, next := &eventLoop{}, &loopConn{}, &loopConn{isWatched: true}
+	loop.setConnection(3, closed)
+	buffer := &eventBuffer{count: 1, events: [maxEventCount]unix.EpollEvent{{Events: unix.EPOLLRDHUP, Fd: 3, Pad: closed.tag}}}
+	loop.setConnection(3, nil)
+	loop.setConnection(3, next)
+	loop.dispatchEvents(buffer, 0)
+	require.False(t, next.hasEndEvent)
+	buffer.events[0].Pad = next.tag
+	loop.dispatchEvents(buffer, 0)
+	require.True(t, next.hasEndEvent)
 }
 
 func TestDeadlineAndCloseEndTheReadsOfALoop(t *testing.T) {

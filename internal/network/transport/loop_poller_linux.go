@@ -49,7 +49,7 @@ func openLoopPoller() (_ *loopPoller, err error) {
 		p.resumeSignal, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	}
 	if err == nil {
-		err = errors.Join(p.addDescriptor(p.resumeSignal, unix.EPOLLIN), unix.EpollCtl(int(p.outer.Number), unix.EPOLL_CTL_ADD, p.epoll, &unix.EpollEvent{}))
+		err = errors.Join(p.addDescriptor(p.resumeSignal, 0, unix.EPOLLIN), unix.EpollCtl(int(p.outer.Number), unix.EPOLL_CTL_ADD, p.epoll, &unix.EpollEvent{}))
 	}
 	if err != nil {
 		p.outer.Close()
@@ -59,8 +59,8 @@ func openLoopPoller() (_ *loopPoller, err error) {
 	return p, nil
 }
 
-func (p *loopPoller) addDescriptor(descriptor int, events uint32) error {
-	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)})
+func (p *loopPoller) addDescriptor(descriptor int, tag int32, events uint32) error {
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor), Pad: tag})
 }
 
 // removeDescriptor precedes a close, which removes nothing while a forked child shares the socket.
