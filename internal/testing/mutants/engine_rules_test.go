@@ -133,4 +133,9 @@ var engineMutants = []mutant{
 		"storage/region/write_execute.go", "defer func() { scratch.payload = nil }()", "",
 		"storage/region", "PayloadThatTheLogRetains",
 	},
+	{
+		"a refused deferred write does not count as logged",
+		"storage/region/write_deferred.go", "next.deferredOutcome <- next.reply.done != nil", "next.deferredOutcome <- true",
+		"storage/region", "DeferredOutcomeTellsLoggedFromRefusedWrites",
+	},
 }
