@@ -21,6 +21,7 @@ Each cell has version 3, then version 4.
 | The same with ISO 8601 or binary times in the keys | 25.4; 11.4 | 1.4; 0.03 |
 | The same with key times that are off by up to a minute | 26.6; 13.7 | 1.40; 1.15 |
 | 96 readings of each meter | 25.1; 12.7 | 1.46; 0.04 |
+| The same with 32-digit hexadecimal meter ids | 29.3; 13.4 | 1.84; 0.36 |
 | One column | 6.3; 1.16 | 1.22; 0.01 |
 | London's households, decimal text (floor under 0.95) | 8.15; 1.26 | 1.20; 0.01 |
 | Sceaux, seven decimal columns | 28.1; 4.69 | 2.20; 0.01 |
@@ -39,7 +40,7 @@ The two real data sets were measured only after the encoder was written.
 | Compact a row | 327; 344 | 329; 379 | 315; 462 | 238; 189 |
 | The same with copied blocks | 13 | 32 | 18 | 4 |
 
-A cached get of a block with several series or with gaps is the remaining gap: it sums up to 31 differences in half of the columns, or searches runs twice.
+The best of 150 runs of 3,000 cached gets is steadier: 1,730 and 1,810 ns live, 1,660 and 2,310 with absent readings, 1,500 and 2,460 with 96 readings, and 1,430 and 1,180 for decimal text. A block with several series or with gaps thus misses the target of 2 µs: a get sums up to 31 differences in half of the columns, or searches runs twice. Summing them without a buffer gained 7%. Reusing the run that the search found gained nothing.
 
 ## What each part of the encoder gains
 
@@ -68,6 +69,8 @@ The first rule was size alone, and that was wrong three times. Each loser is on 
 | 5 of 24 columns; 10% row tombstones | 21 against 54; 12.4 against 24 | Writes 3.6 times as long; cached scans 4.4 times | 608eb9a2; d8e25eba |
 
 Entering a columnar block costs about a microsecond, which a merge of 32 files pays 32 times. Those files are small and soon compacted, so their size hardly matters. A block is now columnar only if its keys are series with even steps, its rows are alike, and it saves a fifth. Strings count one and a half times, which keeps blobs in row blocks.
+
+An attempt that loses is encoded, decoded and written again. That took 6% to 11% of a compaction of irregular keys. It takes 2% to 3.5% since an attempt after a loss is small, and ends at 32 rows if their keys rule it out.
 
 The transposed row block stays. Without it, small flushes take 57 bytes a row instead of 28, three versions 174 instead of 79, random keys 69 instead of 47, and JSON 41 instead of 24.
 

@@ -15,6 +15,8 @@ const (
 	retryBlockCount, firstRetryBlockCount = 128, 4
 	// The series of a columnar block have at least this many rows. See journal/columnar-blocks.md.
 	minSeriesLength, minFlushSeriesLength = 8, 256
+	// An attempt ends after earlyCheckRowCount rows if their keys rule it out.
+	earlyCheckRowCount = 32
 	// maxColumnarDeltaBytes bounds the rows of a columnar block, and with them the writer's memory.
 	maxColumnarDeltaBytes = 256 << 10
 )
@@ -38,16 +40,26 @@ type columnarWriter struct {
 	block            columnar.Block
 }
 
-// minExpansion is assumed at first, which keeps an attempt that loses small.
+// minExpansion is assumed at first and after a loss, which keeps an attempt that loses small.
 const minExpansion = 2
 
 // isColumnarBlockFull reports whether the block ends before nextKey. A block of one series has the
 // closest predictions, so it ends early rather than take in the start of another.
 func (w *Writer) isColumnarBlockFull(nextKey []byte) bool {
 	c := &w.columns
+	if c.GetRowCount() == earlyCheckRowCount && !c.hasWon && !w.SelectsCodecAtRandom && !w.hasRegularKeys() {
+		return true
+	}
 	limitBytes := min(int(max(c.expansion, minExpansion)*float64(w.blockBytes)), maxColumnarDeltaBytes)
 	return c.GetRowCount() == cmp.Or(c.earlyEndCount, columnar.MaxRowCount) || c.GetDeltaBytes() >= limitBytes ||
 		2*c.GetDeltaBytes() >= limitBytes && c.EndsLongSeries(nextKey)
+}
+
+func (w *Writer) hasRegularKeys() bool {
+	if w.IsFlush {
+		return w.columns.HasRegularKeys(minFlushSeriesLength)
+	}
+	return w.columns.HasRegularKeys(minSeriesLength)
 }
 
 // finishColumnarBlock writes the collected rows, if there are any, in the better codec.
@@ -56,11 +68,7 @@ func (w *Writer) finishColumnarBlock() {
 	if c.GetRowCount() == 0 {
 		return
 	}
-	seriesLength := minSeriesLength
-	if w.IsFlush {
-		seriesLength = minFlushSeriesLength
-	}
-	isRegular := c.HasRegularKeys(seriesLength) && c.HasRegularRows()
+	isRegular := w.hasRegularKeys() && c.HasRegularRows()
 	c.encoded, c.earlyEndCount = c.Finish(c.encoded[:0]), 0
 	if err := c.block.Reset(c.encoded); err != nil {
 		w.err = cmp.Or(w.err, err)
@@ -77,7 +85,7 @@ func (w *Writer) finishColumnarBlock() {
 		c.decoded = c.block.DecodeDelta(c.decoded[:0], index, &delta)
 		w.addToRowBlock(&delta)
 	}
-	c.pendingRowBlockCount = max(c.pendingRowBlockCount, 1) // A row block may be unfinished.
+	c.pendingRowBlockCount, c.expansion = max(c.pendingRowBlockCount, 1), minExpansion // A row block may be unfinished.
 }
 
 // selectRowBlockCount returns 0 if the encoded block is to be stored, and else the number of row blocks to write.
