@@ -140,7 +140,11 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if err := i.loadPartition(); err != nil {
 		return nil, err
 	}
-	i.blockPosition = i.partition.findBlock(key)
+	if reverse {
+		i.blockPosition = i.partition.findBlockBelow(key)
+	} else {
+		i.blockPosition = i.partition.findBlock(key)
+	}
 	if i.isBlockOmitted(i.blockPosition) {
 		return i.enterBlock()
 	}

@@ -147,10 +147,28 @@ func (p *partition) validateRuns() error {
 
 // searchRuns is findBlock for a partition of runs, and reports whether the block has key.
 func (p *partition) searchRuns(key []byte) (position int, isFound bool) {
+	index, isFound := p.findKeyIndex(key)
+	return p.locateKeyIndex(index), isFound
+}
+
+// findBlockBelow is findBlock, but prefers the block of the last key below key, if the runs tell it.
+// A series often ends with its block, and the search for its newest row would load the next one too.
+func (p *partition) findBlockBelow(key []byte) int {
+	if !p.hasRuns() {
+		return p.findBlock(key)
+	}
+	index, _ := p.findKeyIndex(key)
+	return p.locateKeyIndex(index - 1)
+}
+
+func (p *partition) findKeyIndex(key []byte) (index int, isFound bool) {
 	var keys columnar.Keys
 	_ = keys.Reset(p.runs) // validateRuns has accepted them.
-	index, isFound := keys.Search(key)
-	return sort.Search(p.count-1, func(position int) bool { return p.getKeyEnd(position) > index }), isFound
+	return keys.Search(key)
+}
+
+func (p *partition) locateKeyIndex(index int) (position int) {
+	return sort.Search(p.count-1, func(position int) bool { return p.getKeyEnd(position) > index })
 }
 
 // decodeSeparator returns a nil rest for malformed input.
