@@ -90,7 +90,7 @@ func (r *Reader) setQuery(query *Query) {
 	r.combiner.setRules(query.Retention, selection)
 	r.combiner.overdueTime = query.OverdueTime
 	r.combiner.selection.SortColumns()
-	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, Memory: query.Memory, buffers: r.request.buffers}
+	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, Memory: query.Memory, Scratch: r.request.Scratch, buffers: r.request.buffers}
 }
 
 // Get appends the row with the given key to page, if it has a selected cell.

@@ -52,6 +52,8 @@ type Request struct {
 	// A source adds to these for each block of a wide row that it loads, so that a scan can bound its work.
 	WideBlockCount, WideBlockBytes int
 
+	// Scratch belongs to the source whose Get is running. It outlives the read, so that the next one need not allocate.
+	Scratch any
 	// The first lentCount of buffers hold bytes that Get has returned for Key.
 	buffers   []*[]byte
 	lentCount int

@@ -2,7 +2,6 @@ package sstable
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -21,8 +20,6 @@ type dataBlock struct {
 	rows       block
 	columns    columnar.Block
 }
-
-var dataBlockPool = sync.Pool{New: func() any { return new(dataBlock) }}
 
 func (b *dataBlock) getCount() int {
 	if b.isColumnar {

@@ -138,8 +138,11 @@ func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, ma
 }
 
 func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition int, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
-	view := dataBlockPool.Get().(*dataBlock)
-	defer dataBlockPool.Put(view)
+	view, hasView := request.Scratch.(*dataBlock)
+	if !hasView {
+		view = new(dataBlock)
+		request.Scratch = view
+	}
 	if err := r.loadDataBlock(view, blocks, blockPosition, request); err != nil {
 		return deltas, err
 	}
