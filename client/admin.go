@@ -45,6 +45,13 @@ func (c *Client) requestChange(ctx context.Context, request *pb.AdminRequest) (r
 	var write writeState
 	var shortageErr error
 	err = c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
+		// The reply to a probe follows the identification. A change that was sent before it would
+		// have an unknown outcome at the deadline, even at a server of another cluster.
+		if c.router.network.GetClusterID() != 0 && connection.GetNode() == nil {
+			if err := probeServer(ctx, connection, adminProbeTimeout); rpc.GetFailure(err) != rpc.FailureNone {
+				return err
+			}
+		}
 		err := callWhileResponsive(ctx, func(ctx context.Context) (err error) {
 			if response, err = clientrpc.Admin.Call(ctx, connection, request); err == nil && response.StartRevision != 0 {
 				request.StartRevision = &response.StartRevision

@@ -83,6 +83,14 @@ func TestClientIgnoresServersOfAnotherCluster(t *testing.T) {
 		err = administrator.Purge(t.Context())
 		require.ErrorContains(t, err, "expected cluster")
 		require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+		// These deadlines fall into each step of an attempt.
+		for timeout := 100 * time.Microsecond; timeout < 5*time.Millisecond; timeout += 100 * time.Microsecond {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			err = administrator.Purge(ctx)
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.NotErrorIs(t, err, client.ErrOutcomeUnknown, "timeout %v", timeout)
+		}
 		require.Equal(t, []string{"key=other"}, other.scanTable())
 	})
 }
