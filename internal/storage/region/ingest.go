@@ -250,6 +250,9 @@ func (i *Ingestion) commitFiles(id row.RequestID, deletedRanges []row.Range, lin
 	now = now.AdvanceTo(row.RoundUp(linked.timestampMark, now.Granularity))
 	receiptTimestamp := i.AdvanceReceiptTimestamp()
 	err = r.commitChange(i.job.ctx, manifestUpdate{job: i.job, changes: changes, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
+		if len(manifest.Files) == 0 { // The deletions hide nothing, and need no purge.
+			files[0].DeletionTimestamp = 0
+		}
 		manifest.Files = append(manifest.Files, files...)
 		now.StoreInManifest(manifest)
 		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: receiptTimestamp})
@@ -272,6 +275,7 @@ func (i *Ingestion) finishFile(entry dedup.Entry) ([]*pb.FileReference, error) {
 	}
 	defer set.releaseReference()
 	next := &sortedFile{set: set, olderCount: len(set.files), expiryTime: i.region.getExpiryTime(set, readPoint), deletionTimestamp: i.deletionTimestamp}
+	next.followsFlush = true
 	next.requestIDs.AddEntry(entry)
 	return i.sink.finishFile(next)
 }

@@ -29,6 +29,8 @@ type sortedFile struct {
 	// The first olderCount files of set are older than the new one.
 	set        *sourceSet
 	olderCount int
+	// followsFlush is set if the memtables of set will become older files too.
+	followsFlush bool
 	// expiryTime is the TTL clock of a durable record.
 	expiryTime int64
 	requestIDs dedup.Block
@@ -188,7 +190,7 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 	if !reference.HasNoResultData {
 		reference.InheritedResultTime = next.inheritedResultTime
 	}
-	if next.olderCount > 0 && (tombstoneCount > 0 || len(s.rangeTombstones) > 0) {
+	if (next.olderCount > 0 || next.followsFlush) && (tombstoneCount > 0 || len(s.rangeTombstones) > 0) {
 		clusterTime, _ := j.engine.config.Clock.ReadTime()
 		reference.DeletionTimestamp = min(cmp.Or(next.deletionTimestamp, deletedNow), clusterTime)
 	}
