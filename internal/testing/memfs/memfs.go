@@ -120,7 +120,16 @@ func (m *FS) Crash(random *rand.Rand) *FS {
 
 // HasTornWrites reports whether a power loss or a failed sync has left only a part of a write to an
 // existing file of directory since the last TakeTornWrites. The growth of a file counts as a part.
-func (m *FS) HasTornWrites(directory string) bool { return m.Clone().TakeTornWrites(directory) }
+func (m *FS) HasTornWrites(directory string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for path, node := range m.files {
+		if node.isTorn && filepath.Dir(path) == directory {
+			return true
+		}
+	}
+	return false
+}
 
 // TakeTornWrites returns and resets HasTornWrites.
 func (m *FS) TakeTornWrites(directory string) (isTorn bool) {
