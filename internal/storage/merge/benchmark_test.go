@@ -181,23 +181,26 @@ func BenchmarkReadings(b *testing.B) {
 			page.PermitsSections = false
 			lastSeconds := int64(firstReadingSeconds + 900*set.fileCount*set.readingCount)
 			measure("last hour", &row.Selection{TimeRange: row.TimeRange{Start: (lastSeconds - 3600) * 1e6}}, nil, false)
-			b.Run("newest", func(b *testing.B) { files.measureNewestReading(b, set.meterCount) })
+			b.Run("newest", func(b *testing.B) { files.measureShortScans(b, set.meterCount, 1, true) })
+			b.Run("96 rows", func(b *testing.B) { files.measureShortScans(b, set.meterCount, 96, false) })
 		})
 	}
 }
 
-func (s *store) measureNewestReading(b *testing.B, meterCount int) {
+// measureShortScans reports the CPU time for each row of scans from the start of a random meter, or in reverse from its end.
+func (s *store) measureShortScans(b *testing.B, meterCount, rowCount int, reverse bool) {
 	var page row.PageBuilder
 	query, ranges := s.newQuery(nil), make([]row.Range, meterCount)
 	for meter := range ranges {
 		ranges[meter] = row.NewPrefixRange(formatReadingKey(meter, 0)[:11])
 	}
-	start := getCPUTime(b)
+	start, totalCount := getCPUTime(b), 0
 	for b.Loop() {
 		page.Reset(page.GetBuffer()[:0])
-		if _, _, err := s.reader.Scan(query, ranges[rand.IntN(meterCount)], true, merge.Limits{RowCount: 1}, &page); err != nil || page.GetRowCount() != 1 {
-			b.Fatalf("rowCount=%d, error=%v", page.GetRowCount(), err)
+		if _, _, err := s.reader.Scan(query, ranges[rand.IntN(meterCount)], reverse, merge.Limits{RowCount: rowCount}, &page); err != nil {
+			b.Fatal(err)
 		}
+		totalCount += page.GetRowCount()
 	}
-	b.ReportMetric(float64(getCPUTime(b)-start)/float64(b.N), "ns/row")
+	b.ReportMetric(float64(getCPUTime(b)-start)/float64(totalCount), "ns/row")
 }

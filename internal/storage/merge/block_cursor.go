@@ -11,7 +11,7 @@ import (
 
 // blockCursor is the position of a cursor in a columnar block, of which it decodes only the
 // current key. That suits long runs. Short ones are cheaper from batches, so a cursor enters
-// this state when a run passes the end of a batch, and leaves it when its runs have become short.
+// this state at the end of a batch, and leaves it when its runs have become short.
 type blockCursor struct {
 	block *columnar.Block
 	// endIndex follows the index of the last row that the cursor may read of block.
@@ -34,8 +34,10 @@ type blockCursor struct {
 	// records has the rows [recordStart, recordEnd).
 	records                columnar.RowDecoder
 	recordStart, recordEnd int
-	delta                  row.Delta
-	deltaBytes             []byte
+	// decodedCount is the number of rows that records has had in this scan.
+	decodedCount int
+	delta        row.Delta
+	deltaBytes   []byte
 }
 
 var blockCursorPool = sync.Pool{New: func() any { return new(blockCursor) }}
@@ -45,7 +47,7 @@ const (
 	pageBreakEvenRowCount, reducerBreakEvenRowCount = 8, 3
 	initialCredit, maxCredit                        = 32, 256
 	// A cursor that has left a block reads retryBatchCount batches before it enters one again.
-	retryBatchCount = 4
+	retryBatchCount = 8
 )
 
 // A verdict is what a scan does with a row that only one source has. It is the union of
@@ -177,11 +179,14 @@ func (m *merger) enterBlock() bool {
 	return true
 }
 
-// tryBlock is called before a run of the winner passes the end of its batch. It reports whether the winner is now in a block.
+// tryBlock is called before the winner passes the end of its batch. It reports whether the winner is now in a block.
 func (m *merger) tryBlock() (bool, error) {
 	winner := m.winner
 	if winner.pendingBatchCount > 0 {
 		winner.pendingBatchCount--
+		return false, nil
+	}
+	if block, _, _ := winner.blockIterator.GetBlock(); block == nil {
 		return false, nil
 	}
 	if _, err := winner.decodeDelta(nil); err != nil || !m.enterBlock() {
@@ -225,6 +230,6 @@ func (b *blockCursor) isOverwritten(combiner *Combiner, minTimestamp int64, plan
 
 // releaseCursor returns b to the pool.
 func (b *blockCursor) releaseCursor() {
-	b.block, b.vectors.Block = nil, nil
+	b.block, b.vectors.Block, b.decodedCount = nil, nil, 0
 	blockCursorPool.Put(b)
 }

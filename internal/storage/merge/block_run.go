@@ -101,7 +101,10 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 	records := &current.records
 	for pageColumnSet := uint64(0); rowCount < maxRowCount && page.GetSize() < endSize; {
 		if index < current.recordStart || index >= current.recordEnd {
-			last := min(max(index+(recordWindowRowCount-1)*step, 0), current.block.GetCount()-1)
+			// A window passes the end of the run only by as much as the scan has read, since it may end there.
+			windowCount := min(max(maxRowCount-rowCount, current.decodedCount), recordWindowRowCount)
+			last := min(max(index+(windowCount-1)*step, 0), current.block.GetCount()-1)
+			current.decodedCount += windowCount
 			current.recordStart, current.recordEnd = min(index, last), max(index, last)+1
 			records.Reset(current.block, current.vectors.ColumnSet, current.recordStart, current.recordEnd)
 		}

@@ -178,7 +178,7 @@ func (m *merger) advanceWinner(entryCount int) error {
 	}
 	index := int(winner.getEntry().index) + entryCount*m.step
 	if index == winner.endIndex {
-		if winner.blockIterator != nil && m.consecutiveWinCount >= minRunWinCount {
+		if winner.blockIterator != nil {
 			switch isInBlock, err := m.tryBlock(); {
 			case err != nil:
 				return err
