@@ -77,6 +77,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Partial partitions](partial-partitions.md)
 - [The order of recovery](recovery-order.md)
 - [Tracing the failovers that missed their targets](failover-traces.md)
+- [A takeover in one small transaction](constant-time-takeover.md)
 - [Slow machines](slow-machines.md)
 - [One health state and one decision](server-health.md)
 - [One client's scans and the others](fair-clients.md)

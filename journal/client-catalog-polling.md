@@ -47,7 +47,7 @@ Until 0.2.0 a poll began after 200 ms of silence. With a failover of 400 ms that
 | --- | --- |
 | A silence timeout of 20 ms | Not built. Every client would still have one slow read, and a slow cluster would be polled all the time. |
 | A failover version in each reply | Not built. It changes the hot path of a released protocol, and an idle connection carries nothing. |
-| Standing polls on two servers | Not built. Renewing both spends the whole budget. |
+| Standing polls on two servers | Not built. Renewing both spends the whole budget. A [watch](constant-time-takeover.md) came later. |
 | **One standing poll of a minute** | Chosen. It costs an active client one request a minute, and a server one goroutine per poll. |
 
 - The answer makes the client disconnect from the failed server, which reroutes the requests in flight.
