@@ -111,8 +111,8 @@ func (b *blockCursor) judgeState(state int64) verdict {
 // judgeRows fills verdicts. A cell of a column has expired if it is below that column's element of minTimestamps.
 func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps *[columnar.MaxColumnCount]int64, isRetained, hasDecidedStates bool) {
 	block, count, selected := b.block, b.block.GetCount(), combiner.selection.TimeRange
-	b.verdicts, b.scratch = slices.Grow(b.verdicts, count)[:count], slices.Grow(b.scratch[:0], count)[:count]
-	verdicts, scratch := b.verdicts, b.scratch
+	b.verdicts, b.scratch = slices.Grow(b.verdicts, count)[:count], slices.Grow(b.scratch[:0], 2*count)[:2*count]
+	verdicts, scratch, codes := b.verdicts, b.scratch[:count], b.scratch[count:]
 	clear(verdicts)
 	if !hasDecidedStates {
 		block.DecodeStates(0, scratch)
@@ -127,7 +127,7 @@ func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps *[columnar.Max
 			minTimestamps[position] == minTimestamps[firstPosition] {
 			continue
 		}
-		codes := b.vectors.GetCodes(position)[:count]
+		column.DecodeCodes(0, codes)
 		if isRetained {
 			for index, code := range codes {
 				if code != columnar.CodeAbsent {

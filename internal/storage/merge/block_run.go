@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"math/bits"
+
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -12,8 +14,8 @@ type RunReducer interface {
 }
 
 const (
-	// recordWindowRowCount keeps the vectors of a RowDecoder in the processor's cache.
-	recordWindowRowCount = 256
+	// These keep the vectors of a RowDecoder in the processor's cache, and bound a cursor's memory.
+	maxWindowRowCount, maxWindowCellCount = 256, 2048
 	// maxRunBytes bounds what a run adds to a page before its memory is charged.
 	maxRunBytes = 32 << 10
 	// In a reduced page, a row of a run counts for its stored size over storedByteRatio, and for at least
@@ -102,7 +104,7 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 	for pageColumnSet := uint64(0); rowCount < maxRowCount && page.GetSize() < endSize; {
 		if index < current.recordStart || index >= current.recordEnd {
 			// A window passes the end of the run only by as much as the scan has read, since it may end there.
-			windowCount := min(max(maxRowCount-rowCount, current.decodedCount), recordWindowRowCount)
+			windowCount := min(max(maxRowCount-rowCount, current.decodedCount), maxWindowRowCount, maxWindowCellCount/bits.OnesCount64(current.vectors.ColumnSet))
 			last := min(max(index+(windowCount-1)*step, 0), current.block.GetCount()-1)
 			current.decodedCount += windowCount
 			current.recordStart, current.recordEnd = min(index, last), max(index, last)+1

@@ -7,6 +7,8 @@
 //	reader.go, scan.go, compact.go      a get, a page of a scan, a new file
 //	merger.go, open.go, cursor.go       the merge
 //	queue.go, sort_key.go               the order of its cursors
+//	block_cursor.go, block_run.go       runs of a columnar block, between patches
+//	time_range.go                       the sources and blocks that a time range needs
 //	combiner.go                         versions, tombstones and the selection
 //	copier.go, plan.go, overlay.go      fast paths for rows that need no combining by cell
 //
