@@ -38,7 +38,7 @@ func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
 		records, _ = reader.appendRecords(records, source, position)
 	}
 	records = records[:min(uint64(len(records)), span.GetSize())]
-	records = cutRecords(records, maxChunkBytes)
+	records = CutRecords(records, maxChunkBytes)
 	if len(records) == 0 {
 		code := rpc.CodeNotFound
 		if len(tried) > 0 && !reader.hasIOError {
@@ -50,8 +50,8 @@ func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
 	return records, nil
 }
 
-// cutRecords returns the whole records within limitBytes, and always the first.
-func cutRecords(records []byte, limitBytes int) []byte {
+// CutRecords returns the whole records within limitBytes, and always the first.
+func CutRecords(records []byte, limitBytes int) []byte {
 	for offset := 0; ; {
 		record, ok := DecodeRecord(records[offset:])
 		if !ok || offset > 0 && offset+record.GetSize() > limitBytes {

@@ -168,10 +168,28 @@ func (c *copySet) replicateRange(ctx context.Context, span logstore.Range, prefe
 		if err != nil {
 			return nil, err
 		}
-		c.copyRecords(ctx, targets, position, response.Records)
-		if c.isRepair {
-			_ = c.Background.AcquireBytes(ctx, class, len(response.Records)) // The next read checks ctx.
+		c.copyChunk(ctx, class, targets, position, response.Records)
+	}
+}
+
+// copyChunk copies records until a target fails. A copy shares its target's connection and sync with
+// the writes of clients, so an ordinary repair sends no more than a batch at once. See journal/calm-stalls.md.
+func (c *copySet) copyChunk(ctx context.Context, class background.Class, targets []uint64, position uint64, records []byte) {
+	if !c.isRepair {
+		c.copyRecords(ctx, targets, position, records)
+		return
+	}
+	hasFailed := func(serverID uint64) bool { return c.failures[serverID] != nil }
+	for len(records) > 0 {
+		part := logstore.CutRecords(records, fullBatchBytes)
+		if class == background.ClassLastCopy || len(part) == 0 { // What does not decode fails the copy.
+			part = records
 		}
+		c.copyRecords(ctx, targets, position, part)
+		if c.Background.AcquireBytes(ctx, class, len(part)) != nil || slices.ContainsFunc(targets, hasFailed) {
+			return // The caller selects other targets, and its next read checks ctx.
+		}
+		position, records = position+uint64(len(part)), records[len(part):]
 	}
 }
 

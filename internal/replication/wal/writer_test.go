@@ -262,6 +262,28 @@ func TestWriterRepairsLostCopies(t *testing.T) {
 	}
 }
 
+func TestRepairSyncsAtMostOneBatchAtOnce(t *testing.T) {
+	runCluster(t, 4, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(300, 100<<10)
+		time.Sleep(time.Second)
+		holders := c.findNodes(log.getStoredState().ClosedSegments[0].ServerIds)
+		c.killNode(holders[1])
+		c.fenceNode(holders[1])
+		countSyncs := func() (syncCount uint64) {
+			for _, node := range c.nodes {
+				syncCount += node.store.GetCounters().SyncCount
+			}
+			return syncCount
+		}
+		initialCount := countSyncs()
+		c.waitUntil("three copies", func() bool { return log.countCopies() == 3 && log.GetHealth().UnderReplicatedCount == 0 })
+		repairedBytes := log.GetCounters().RepairedBytes
+		require.Greater(c, repairedBytes, uint64(4*fullBatchBytes))
+		require.GreaterOrEqual(c, countSyncs()-initialCount, repairedBytes/fullBatchBytes)
+	})
+}
+
 func TestPeerThatReturnsWithinTheGracePeriodCausesNoCopy(t *testing.T) {
 	runCluster(t, 5, 1, func(c *testCluster) {
 		log := c.startLog(c.nodes[0])
