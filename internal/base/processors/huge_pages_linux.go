@@ -33,9 +33,11 @@ func UseHugePages(ctx context.Context, sizeBytes int) {
 	start := next - getHeapBytes()
 	advisePages(next, end-next, unix.MADV_HUGEPAGE)
 	go func() {
-		for next < end && clock.WaitForTick(ctx, idleSampleInterval) {
+		for interval := idleSampleInterval; next < end && clock.WaitForTick(ctx, interval); {
 			heapBytes := getHeapBytes()
+			interval = idleSampleInterval
 			for ; next < min(start+heapBytes+min(heapBytes/lookaheadDivisor, maxLookaheadBytes), end); next += hugePageBytes {
+				interval = sampleInterval // After a failover, the heap grows by several lookaheads a second.
 				advisePages(next, hugePageBytes, unix.MADV_POPULATE_WRITE)
 				// The page stays huge. But what the runtime releases of it must stay released,
 				// or the resident memory would exceed the limit.

@@ -23,6 +23,12 @@ type memoryBudget int64
 
 func (b memoryBudget) getEngineBytes() int64 { return int64(b-baseMemoryBytes) * 2 / 3 }
 
+// getHugePageBytes covers nearly all of a large heap, whose page faults would otherwise delay
+// requests. Pages that are populated near the limit would exceed the budget.
+func (b memoryBudget) getHugePageBytes() int64 {
+	return max(b.getEngineBytes(), int64(b-4*baseMemoryBytes))
+}
+
 // newServerBudget returns the share of a server's requests.
 func (b memoryBudget) newServerBudget() *admission.Budget {
 	process := &admission.Process{MemoryBytes: int64(b)}

@@ -66,8 +66,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Pages that are populated near the limit would exceed the budget.
-	processors.UseHugePages(ctx, int(budget.getEngineBytes()))
+	processors.UseHugePages(ctx, int(budget.getHugePageBytes()))
 	// Every port opens before the server joins, which fences a running server of the same name.
 	httpServer, err := process.startHTTPServer()
 	if err != nil {
