@@ -113,6 +113,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [A cold start of 4,000 TLS clients](cold-start.md)
 - [Client calls that the workloads do not stress](client-paths.md)
 - [The client's cost of a request, and of a late one](client-cost.md)
+- [The calm tail at ten times the load](calm-stalls.md)
 - [Aggregates and many ranges reuse the scan](queries.md)
 
 ## Front ends
