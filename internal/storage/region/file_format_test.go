@@ -1,6 +1,7 @@
 package region_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -62,5 +63,24 @@ func TestCellsOfCopiedBlocksExpireFromTheDisk(t *testing.T) {
 		h.Engine.SetCompactionPaused(false)
 		h.advanceTime(2 * time.Second)
 		require.Zero(h.t, h.getFileCount())
+	})
+}
+
+func TestEachFamilyOfACopiedBlockExpiresFromTheDisk(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		schema := &pb.Schema{Version: 2, Families: []*pb.Family{{Name: "f", MaxVersions: 1}, {Name: "g", TtlMicroseconds: hour}}}
+		require.NoError(h.t, h.region.SetSchema(h.t.Context(), schema))
+		for index := range 5120 {
+			expiring := setCell("q", strconv.Itoa(index*index*7919%1_000_003))
+			expiring.Family = []byte("g")
+			h.applyOperations(formatKey(index), setCell("q", "kept"), expiring)
+		}
+		h.compactRegion()
+		h.compactRegion()
+		initialBytes := h.getFileBytes()
+		h.clock.AddDuration(2 * time.Hour)
+		h.runScheduler(2 * time.Second)
+		require.Less(h.t, h.getFileBytes(), initialBytes/4)
+		require.Equal(h.t, "kept", h.getValues(formatKey(0)))
 	})
 }

@@ -39,6 +39,11 @@ var fileMutants = []mutant{
 		"storage/region", "CellsOfCopiedBlocksExpireFromTheDisk",
 	},
 	{
+		"each family of a copied block counts for the file's expiry",
+		"storage/region/block_copy.go", "block.Columns[index].Family", "block.Columns[0].Family",
+		"storage/region", "EachFamilyOfACopiedBlock",
+	},
+	{
 		"a cluster at version 3 writes files of version 3",
 		"storage/region/row_sink.go", "sink.UseVersion3()", "",
 		"storage/region", "FilesGetVersion4OnlyAtClusterVersion4",
