@@ -1,6 +1,6 @@
 # The calm tail at ten times the load
 
-**Decision.** The bursts of slow reads were the servers' garbage collections, in which every connection's goroutine had to assist. [The event loop](event-loops.md) removes those assists, so the collector's policy is unchanged. `bench` gives each single-threaded generator a CPU that the nodes stay off, and attributes each burst to a process. **The client's CPU time for a request is not lower.**
+**Decision.** The bursts of slow reads were the servers' garbage collections, in which every connection's goroutine had to assist. [The event loop](event-loops.md) removes those assists, so the collector's policy is unchanged. `bench` gives each single-threaded generator a CPU that the nodes stay off, and attributes each burst to a process. A log is repaired in parts of 512 KiB, and a large heap is populated almost to its limit. **The client's CPU time for a request is not lower.**
 
 ## Problem
 
@@ -31,6 +31,8 @@ The last row follows the steal time. Nearly every burst of one server had exactl
 | Less to mark | Not built. Stacks are a fifth of the marking, and the rest is spread over small objects. |
 | **Few goroutines serve all connections** | Assists took 0.2 to 1.4 ms in eight collections, whose mark phases lasted 20 to 64 ms (busy). |
 
+The gain needs idle CPUs. While other programs took the server's, the loop's workers stalled and it started more goroutines, and the assists were back at 52 to 134 ms.
+
 ## Generators and servers on one machine
 
 Linux runs the thread that a loopback send wakes on the sender's CPU. A generator that used half a core waited 0.57 s a second in the run queue, and in its trace the dispatcher "ran" for over 0.4 ms 200 times a second. Clients on machines of their own have no such delay.
@@ -38,12 +40,23 @@ Linux runs the thread that a loopback send wakes on the sender's CPU. A generato
 | Two generators (busy) | Their run queue, ms a second | Send lag p99, ms |
 | --- | --- | --- |
 | On the nodes' four CPUs | 570 | 5.6, 4.0 |
-| Each on its own CPU, and the nodes on six others | 9 to 15 | 0.2 to 1.5 in eight runs |
+| Each on its own CPU, and the nodes on six others | 9 to 15 | 0.2 to 1.5 |
 
 The second row has more CPUs, so only [the results](#results) show the gain.
 
 - The first version (85b5b398) gave all generators one set of CPUs. The four threads of a lagging generator then had no more CPU than its one, and cost more: one run stayed 100 ms behind. Since 7e93737f a generator has one CPU, and all of them while it lags or collects.
 - Ending such a burst after 40 ms instead of 200 raised the longest read at a crash from 56–101 ms to 92–120 (busy, three alternating runs). Long-lived goroutines for the late sends showed no gain. Neither was committed.
+
+## After a crash
+
+With the loop, the first 30 s had almost no slow read (idle). Two causes remained on the survivors.
+
+- **Page faults.** Only the engine's share of the heap was populated in advance. The survivors grew beyond it, and the seconds with bursts had 8,000 to 82,000 faults. The range now ends 256 MiB below the budget, and is extended every 50 ms while the heap grows. Budgets up to 640 MiB keep the former range, since theirs [once exceeded the limit](dense-request-cost.md#huge-pages). The gain by itself was not measured: the busy machine's runs were too small to reach that range.
+- **The repair of the logs** begins 15 s after a crash, and raised the append p99 from 8–12 ms to 25–150. It sent 4 MiB at once through the connection and the sync of clients' writes. An ordinary repair now sends at most a batch; a last copy and a recovery are unchanged. In the seconds of a repair of 400 MB, the worst append p99 fell from 106 to 71 ms and the worst median from 19 to 7 (busy, one run each). One part is in flight for each log, so a slow disk lowers the repair's rate: 10 ms a sync allows 50 MB/s.
+
+The repair still reads 4 MiB at once, and allocates each byte about four times.
+
+I first suspected the switches of journal files, which sync two directories, of the write p99. At 40,000 writes a second on four servers, 33 switches took at most 9 ms. Of the time that syncs took beyond 5 ms, they had 1%, and the 3% of syncs that extend a file 12% (busy, one run).
 
 ## The client's cost
 
@@ -73,6 +86,17 @@ Variants ran side by side against the same servers (busy):
 
 I expected a CPU of its own to keep a generator's caches warm. Its cost did not change.
 
-## The journal's files
+## Results
 
-I suspected the switches of journal files, which sync two directories, of the write p99. At 40,000 writes a second on four servers, 33 switches took at most 9 ms. Of the time that syncs took beyond 5 ms, they had 1%, and the 3% of syncs that extend a file 12% (busy, one run).
+`national-slice.json --tls` (idle), with no wrong reply or failed request. The last two columns alternated. a14f840f has the loop, but also sorted file 4, a faster takeover and a larger cap of the log, so its gain is not the loop's alone.
+
+| | 0c5117bb | a14f840f | 85b5b398: also CPUs for the generators |
+| --- | --- | --- | --- |
+| Slow reads | 990,897*; 135,631; 127,363 | 89,698*; 59,184; 37,133 | 33,954; 52,072; 39,629 |
+| In calm bursts of one server | 70,007*; 53,466; 43,748 | 33,764*; 22,012; 13,652 | 17,592; 10,318; 13,731 |
+| Calm read p99, ms | 32.6*; 8.4; 7.9 | 8.0*; 5.2; 4.6 | 3.9; 5.1; 3.5 |
+| Calm append p99, ms | 110*; 50; 44 | 31*; 26; 24 | 71; 28; 55 |
+| Send lag p99, ms | 5.9*; 3.0; 2.4 | 2.7*; 1.8; 1.6 | 1.2; 2.3; 0.9 |
+| Generators' µs an operation | 58*; 52; 52 | 51*; 52; 51 | 49; 52; 49 |
+
+A run marked * met a contended host. The generators' CPUs lowered the read p99 in each pair, but not the slow reads, and the append p99 was higher in each; its slow seconds were those of the repair.
