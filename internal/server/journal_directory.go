@@ -55,6 +55,12 @@ func (s *Server) checkJournalLocation(clusterID uint64) error {
 		return errors.New("--journal-dir needs cluster version 4: run `regiondb upgrade finalize`")
 	}
 	if errors.Is(err, fs.ErrNotExist) {
+		// With the journal's disk id, the server would flush into an empty mount point, and the logs would be deleted.
+		filesDirectory := filepath.Join(dataDirectory, filesDirectoryName)
+		journalNames, _ := disk.ListDirectory(s.config.getLogDirectory())
+		if _, err := disk.ListDirectory(filesDirectory); errors.Is(err, fs.ErrNotExist) && len(journalNames) > 0 {
+			return fmt.Errorf("--journal-dir %s has a journal, but --data-dir is empty: mount its disk or, if that was replaced, create %s", journalDirectory, filesDirectory)
+		}
 		return writeJSONFile(disk, path, claimed)
 	} else if err != nil {
 		return fmt.Errorf("--journal-dir needs a data directory that is new, or whose log/ and %s were moved to %s: %w", identityFileName, journalDirectory, err)
