@@ -42,6 +42,22 @@ The two real data sets were measured only after the encoder was written.
 
 The best of 150 runs of 3,000 cached gets is steadier: 1,730 and 1,810 ns live, 1,660 and 2,310 with absent readings, 1,500 and 2,460 with 96 readings, and 1,430 and 1,180 for decimal text. A block with several series or with gaps thus misses the target of 2 µs: a get sums up to 31 differences in half of the columns, or searches runs twice. Summing them without a buffer gained 7%. Reusing the run that the search found gained nothing.
 
+On an idle machine, three runs of `5d9dcfb0` gave these ranges, again for version 3 and then version 4. Version 3 is cached decoded, as an eighth of the cache can be.
+
+| ns | Benchmark, live | Decimal text |
+| --- | --- | --- |
+| Get, cached | 1,180 to 1,210; 1,960 to 3,200 | 1,160 to 1,790; 1,960 to 2,200 |
+| Latest row, cached | 1,880 to 2,240; 2,790 to 4,330 | 1,740 to 2,410; 2,540 to 3,250 |
+| Scan of 96 rows, cached, a row | 54 to 66; 116 to 140 | 31 to 40; 103 to 152 |
+| Long scan, cached, a row | 29 to 31; 48 to 71 | 10 to 12; 44 to 57 |
+| Get, from the file | 4,310 to 5,950; 3,700 to 4,430 | 6,620 to 8,120; 2,320 to 2,540 |
+| Long scan, from the file, a row | 99 to 117; 49 to 61 | 67 to 94; 49 to 57 |
+| Write a row | 305 to 411; 252 to 280 | 172 to 194; 132 to 157 |
+| Compact a row | 533 to 613; 449 to 512 | 329 to 409; 250 to 460 |
+| The same with copied blocks | 14 to 17 | 6 to 7 |
+
+Random keys took about the same time in both versions. JSON, which stays in row blocks, took 236 to 314 and 295 to 435 ns to write, and 475 to 547 and 462 to 742 to compact: about 40% longer in two of the three runs, against a limit of 10%. The cause was not found.
+
 ## What each part of the encoder gains
 
 Bytes a row with one part removed:

@@ -10,6 +10,24 @@ An aggregate cost 75 to 196 ns a row, against 4.5 in a prototype that read one f
 
 `go test ./internal/storage/merge -run '^$' -bench Readings` reports the engine's CPU time for each stored row. The figures are the lowest of three alternating runs on four cores of a machine with a load of 70 on 32 cores. **Equal code differed by up to 1.5 times between runs,** so only larger differences mean anything. Release 0.5.0 ran the same benchmark, with its blocks cached decoded, which is its best state and holds an eighth of the cache.
 
+## Result
+
+**The targets were missed:** 9 ns a row for a cached aggregate with 1% of corrections, 20 from disk, and 25 for a compact page. These are the ranges of three runs of `5d9dcfb0` on an idle machine of 32 cores, which was no faster than the best runs of the busy one.
+
+| ns a row | Aggregate | Count | Scan | Compact page |
+| --- | --- | --- | --- | --- |
+| Integers, 1% corrected | 15 to 18 | 7 | 52 to 64 | 55 to 60 |
+| The same, not cached, without system calls | 30 to 40 | 24 to 29 | 75 to 96 | 82 to 106 |
+| Decimal text, 1% corrected | 15 to 16 | 4 to 6 | 57 to 65 | 87 to 94 |
+| Irregular times | 36 to 51 | 15 to 20 | 74 to 99 | 85 to 96 |
+| Ten files of 96 readings a meter | 22 to 26 | 12 to 16 | 77 to 82 | 79 to 97 |
+| 32 files of 4 readings | 135 to 240 | 107 to 117 | 98 to 103 | 129 to 202 |
+| Unflushed | 258 to 356 | 182 to 203 | 194 to 265 | 300 to 348 |
+
+The aggregate has no single cause left. Entering a block, which parses the header of every column, takes a fifth of its time. Patches take a third, decoding and adding the vector a fifth, and naming groups a tenth. A compact page spends 30% on decoding nine vectors, and 38% on their planes.
+
+On five server processes of the busy machine (`BenchmarkQueries`, one run), a count of compacted rows took 13 ns of server CPU a row, and an aggregate 23. After four flushes of 25 readings a meter they took 143 and 124.
+
 ## What each change gained
 
 Rows have eight integers, and a newer file overwrites 1% of them. Each line adds to the one above.
@@ -57,7 +75,7 @@ A row block that is cached decoded is copied, and a columnar one must be decoded
 
 **Encoded blocks for the Go client** were not built. A block with a patch, an expired cell or an unselected column would disclose them, and short series are stored in row blocks, so the [compact page](compact-pages.md) would have had to stay beside them. Instead the server writes that page's planes straight from the vectors, for integers of 8 bytes. Its format is unchanged, so every client gains, and a client's work is as before.
 
-**A fused loop for decimal records** was written and not committed: 30 against 34 ns forward, and 44 against 36 in reverse. Formatting digits is the cost. Only sending numbers instead of text would remove it.
+**A fused loop for decimal records** was written and not committed: 30 against 34 ns forward, and 44 against 36 in reverse. A table of four digits instead of multiplications gave 29 against 33, and unpacking two values from one load nothing; neither was kept. Only sending numbers instead of text would remove the cost of formatting.
 
 **Unflushed rows** had two costs. Each went through the combiner, because only files had a path for runs. And rows lie in memory in the order of arrival, so each node and each version was a cache miss that waited for the previous one. The iterator now visits the next 256 nodes or so breadth first, through the skiplist's upper levels, so that their misses overlap. Sorting a memtable's rows in memory would be faster still, but is a flush.
 
