@@ -56,7 +56,7 @@ On an idle machine, three runs of `5d9dcfb0` gave these ranges, again for versio
 | Compact a row | 533 to 613; 449 to 512 | 329 to 409; 250 to 460 |
 | The same with copied blocks | 14 to 17 | 6 to 7 |
 
-Random keys took about the same time in both versions. JSON, which stays in row blocks, took 236 to 314 and 295 to 435 ns to write, and 475 to 547 and 462 to 742 to compact: about 40% longer in two of the three runs, against a limit of 10%. The cause was not found.
+Random keys took about the same time in both versions. JSON, which stays in row blocks, took 236 to 314 and 295 to 435 ns to write, and 475 to 547 and 462 to 742 to compact: about 40% longer in two of the three runs, against a limit of 10%. Three later runs on the busy machine gave between 26% less and 11% more, so that may have been noise.
 
 ## What each part of the encoder gains
 

@@ -1,10 +1,14 @@
 package server_test
 
 import (
+	"encoding/binary"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -19,5 +23,26 @@ func TestCompactScanHalvesTheReplyAndKeepsTheRows(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, len(compactReply), len(plainReply)/2)
 		require.Equal(t, expectedRows, f.scanTable())
+	})
+}
+
+func TestClientReadsSectionsOfColumnarRunsAroundPatches(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		expectedRows := make([]string, 600)
+		putReading := func(index, number int) {
+			key, value := fmt.Sprintf("row#%010d", 900*index), string(binary.BigEndian.AppendUint64(nil, uint64(number)))
+			f.mutateRow(newPut(key, value))
+			expectedRows[index] = key + "=" + value
+		}
+		for index := range expectedRows {
+			putReading(index, index*index%1000)
+		}
+		require.NoError(t, f.table.Compact(t.Context()))
+		for index := 50; index < len(expectedRows); index += 100 {
+			putReading(index, -index)
+		}
+		require.Equal(t, expectedRows, f.scanTable())
+		slices.Reverse(expectedRows)
+		require.Equal(t, expectedRows, f.scanRows(client.Range{}, client.ScanOptions{Reverse: true}))
 	})
 }
