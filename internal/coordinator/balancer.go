@@ -208,10 +208,11 @@ func isEmptied(manifest *pb.Manifest, report *pb.RegionReport) bool {
 	return manifest.HasHeldRows && report.MemtableBytes == 0 && !manifest.MayHaveRows()
 }
 
-// mayRefuseMerge reports whether a region has a clock in the future, or
+// mayRefuseMerge reports whether a region has a frozen TTL clock that a replay may need, a clock in the future, or
 // unconfirmed times within the lifetime of its changes. Lost times from zero are of an accepted loss instead.
 func mayRefuseMerge(manifest *pb.Manifest, now *pb.ClockReading) bool {
 	discardTime := now.ClusterMicroseconds - manifest.Schema.GetChangeLifetime().Microseconds()
-	return manifest.TimestampMark-now.ClusterMicroseconds > pb.MaxClockLead.Microseconds() ||
+	return now.IsExpiryFrozen && manifest.Schema.HasTTL() && manifest.Schema.GetChangeRetention() > 0 ||
+		manifest.TimestampMark-now.ClusterMicroseconds > pb.MaxClockLead.Microseconds() ||
 		slices.ContainsFunc(manifest.ChangeLog.GetLostTimes(), func(lost *pb.IssueTimeRange) bool { return lost.Start != 0 && lost.End > discardTime })
 }

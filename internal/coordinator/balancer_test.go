@@ -99,22 +99,37 @@ func TestBalancerMovesNoRegionForAMergeAfterADeclaration(t *testing.T) {
 	})
 }
 
+func (f *fixture) freezeExpiryOfRows() {
+	f.setLimits(1, 24*time.Hour)
+	f.writeFilesAndLog()
+	time.Sleep(pb.TimeCheckpointInterval)
+	names := []string{"coordinator-1", "coordinator-2", "coordinator-3"}
+	for _, name := range names {
+		f.KillCoordinator(name)
+		f.GetClock(name).SetOffset(time.Hour)
+	}
+	for _, name := range names {
+		f.StartCoordinator(name)
+	}
+	time.Sleep(time.Minute)
+	require.True(f.t, f.getStatus().IsExpiryFrozen)
+}
+
 func TestBalancerMergesEmptiedRegionsWhileExpiryIsFrozen(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 6, func(t *testing.T, f *fixture) {
-		f.setLimits(1, 24*time.Hour)
-		f.writeFilesAndLog()
-		time.Sleep(pb.TimeCheckpointInterval)
-		names := []string{"coordinator-1", "coordinator-2", "coordinator-3"}
-		for _, name := range names {
-			f.KillCoordinator(name)
-			f.GetClock(name).SetOffset(time.Hour)
-		}
-		for _, name := range names {
-			f.StartCoordinator(name)
-		}
-		time.Sleep(time.Minute)
-		require.True(t, f.getStatus().IsExpiryFrozen)
+		f.freezeExpiryOfRows()
 		require.NoError(t, f.table.DeleteRange(t.Context(), client.Range{}))
+		time.Sleep(3 * time.Minute)
+		require.Len(t, f.requireAllOpen(), 1)
+	})
+}
+
+func TestBalancerMovesNoRegionWithRetainedChangesForAMergeDuringAFreeze(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 6, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(24 * time.Hour)}))
+		f.freezeExpiryOfRows()
+		f.requireNoMoveOfEmptiedRegions()
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
 		time.Sleep(3 * time.Minute)
 		require.Len(t, f.requireAllOpen(), 1)
 	})

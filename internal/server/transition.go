@@ -187,14 +187,15 @@ func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegion
 }
 
 // keepFrozenClock gives merged the TTL clock of the region that has rows, so that no cell expires or returns.
+// A replay of changes can restore the other region's rows, and then needs that region's clock too.
 func keepFrozenClock(merged, left, right *pb.Manifest) error {
-	switch {
-	case !left.MayHaveRows():
+	switch isReplayable := merged.Schema.GetChangeRetention() > 0; {
+	case !isReplayable && !left.MayHaveRows():
 		merged.ExpiryLimit = max(right.GetExpiryTime(), 1)
-	case !right.MayHaveRows() || left.GetExpiryTime() == right.GetExpiryTime():
+	case !isReplayable && !right.MayHaveRows() || left.GetExpiryTime() == right.GetExpiryTime():
 		merged.ExpiryLimit = max(left.GetExpiryTime(), 1)
 	default:
-		return fmt.Errorf("merge regions %d and %d: both have rows, and their expiry is frozen at different times; "+
+		return fmt.Errorf("merge regions %d and %d: both have rows or retain changes, and their expiry is frozen at different times; "+
 			"check the time in `regiondb status`, and run `regiondb clock confirm` first: %w", left.RegionId, right.RegionId, region.ErrInvalid)
 	}
 	return nil
