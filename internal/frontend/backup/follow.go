@@ -292,10 +292,10 @@ func (f *follower) addBatch(batch *client.ChangeBatch) {
 
 // writeSegment uses a new name in each attempt. One that fails late leaves a branch of one segment.
 func (f *follower) writeSegment(ctx context.Context) error {
-	f.header.MaxExpiryTime = 0
+	f.header.ExpiryBound = consumer.ExpiryBound{}
 	if f.hasLeader.Load() && f.header.Cursor.GetWatermark()-f.clusterTime.Load().UnixMicroseconds > pb.MaxClockLead.Microseconds() {
 		if f.fetchClusterTime(ctx); f.hasLeader.Load() { // Only a time that follows the changes bounds their TTL clocks.
-			f.header.MaxExpiryTime = f.clusterTime.Load().MaxExpiryTime
+			f.header.ExpiryBound = f.clusterTime.Load().ExpiryBound
 		}
 	}
 	if now := f.clusterTime.Load(); now != nil {

@@ -107,7 +107,7 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	if err != nil {
 		return err
 	}
-	r.instant, r.maxExpiryTime = covered.last.watermark, header.MaxExpiryTime
+	r.instant, r.maxExpiryTime = covered.last.watermark, header.ExpiryBound.GetMaxExpiryTime(covered.manifest.Parts[0])
 	if !requested.IsZero() {
 		r.instant, r.maxExpiryTime = requested.UnixMicro(), 0
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -51,8 +52,8 @@ type segmentHeader struct {
 	SchemaVersion uint64             `json:"schema_version,omitempty"`
 	// ExpiryFreezes are all that the cluster had recorded.
 	ExpiryFreezes []client.TimeRange `json:"expiry_holds,omitempty"`
-	// MaxExpiryTime is zero, or that of consumer.ClusterTime while the watermark is ahead of cluster time.
-	MaxExpiryTime int64 `json:"max_expiry_time,omitempty"`
+	// ExpiryBound is zero unless the watermark is ahead of cluster time.
+	ExpiryBound consumer.ExpiryBound `json:"expiry_bound,omitzero"`
 	// Definition is nil if a release up to 0.4.0 wrote the segment.
 	Definition *tableDefinition `json:"definition,omitempty"`
 }

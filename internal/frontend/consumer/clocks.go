@@ -3,6 +3,7 @@ package consumer
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -17,9 +18,25 @@ type ClusterTime struct {
 	ClockSteps, SkippedTimes []client.TimeRange
 	// ExpiryFreezes are the intervals in which the TTL clocks did not advance. A current one ends at math.MaxInt64.
 	ExpiryFreezes []client.TimeRange
-	// MaxExpiryTime bounds the TTL clocks that cluster time has given the table's regions.
-	MaxExpiryTime int64
+	ExpiryBound   ExpiryBound
 	v3Revision    uint64
+}
+
+// ExpiryBound bounds the TTL clocks that a table's regions have reached since a snapshot. Servers that outlive
+// the coordinators pass the recorded start of a step or a freeze, so it holds only for some snapshots.
+type ExpiryBound struct {
+	MaxExpiryTime int64 `json:"max_expiry_time"`
+	// StepID and FreezeTime are those of the last backward step. StepID is math.MaxUint64 until that is stored.
+	StepID     uint64 `json:"step_id,omitempty"`
+	FreezeTime int64  `json:"freeze_time,omitempty"`
+}
+
+// GetMaxExpiryTime returns zero unless the snapshot of part follows the step, or was cut in the freeze before it.
+func (b ExpiryBound) GetMaxExpiryTime(part *pb.SnapshotPart) int64 {
+	if part.SnapshotId > b.StepID || b.FreezeTime != 0 && part.Manifest.FreezeTime == b.FreezeTime {
+		return b.MaxExpiryTime
+	}
+	return 0
 }
 
 // FollowsV3 reports whether the cluster's snapshot with snapshotID is known to be from cluster version 3 or later.
@@ -33,10 +50,11 @@ func GetClusterTime(ctx context.Context, cluster *client.Client, tableName strin
 	response, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_GetClusterTime{GetClusterTime: &pb.Empty{}}})
 	result := ClusterTime{UnixMicroseconds: response.GetClusterTime().GetUnixMicroseconds(), v3Revision: response.GetClusterTime().GetV3Revision()}
 	tolerance := pb.TimeStepTolerance.Microseconds()
-	result.MaxExpiryTime = result.UnixMicroseconds
+	result.ExpiryBound.MaxExpiryTime = result.UnixMicroseconds
 	for _, step := range response.GetClusterTime().GetSteps() {
 		if step.IsBackward() {
-			result.MaxExpiryTime = max(result.MaxExpiryTime, cmp.Or(step.FreezeTime, step.FromMicroseconds)+tolerance)
+			maxExpiryTime := max(result.ExpiryBound.MaxExpiryTime, cmp.Or(step.FreezeTime, step.FromMicroseconds)+tolerance)
+			result.ExpiryBound = ExpiryBound{maxExpiryTime, cmp.Or(step.Id, math.MaxUint64), step.FreezeTime}
 			result.ClockSteps = append(result.ClockSteps, client.TimeRange{Start: step.ToMicroseconds - tolerance, End: step.FromMicroseconds + tolerance})
 		} else if start, end := step.FromMicroseconds+tolerance, step.ToMicroseconds-tolerance; start < end {
 			result.SkippedTimes = append(result.SkippedTimes, client.TimeRange{Start: start, End: end})

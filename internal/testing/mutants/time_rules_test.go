@@ -14,6 +14,11 @@ var timeMutants = []mutant{
 		"server", "MergeOnlyAfterAFreeze",
 	},
 	{
+		"an emptied region with retained changes keeps its frozen clock",
+		"server/transition.go", "merged.Schema.GetChangeRetention() > 0; {", "false; {",
+		"frontend/pointintime", "MergeDuringAFreeze",
+	},
+	{
 		"each freeze has its own checkpoint",
 		"cluster/clustertime/keeper.go", "k.checkpointTime == current.checkpointTime {", "false {",
 		"testing/timemodel", "Scripts/follows_another",
@@ -37,6 +42,11 @@ var timeMutants = []mutant{
 		"a backward step outside a freeze bounds the TTL clocks",
 		"frontend/consumer/clocks.go", "cmp.Or(step.FreezeTime, step.FromMicroseconds)", "step.FreezeTime",
 		"frontend/backup", "LatestStateAfterABackwardStep",
+	},
+	{
+		"a bound of the TTL clocks holds for no backup that precedes the outage",
+		"frontend/consumer/clocks.go", "part.SnapshotId > b.StepID ||", "true ||",
+		"frontend/backup", "UnderFastClocks",
 	},
 	{
 		"the regions of an undropped table start their changes at one time",
