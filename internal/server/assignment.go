@@ -182,6 +182,7 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.startTask(func() {
+		n.publishRegions() // The loop takes a region outside the index for a closed one.
 		for clock.Sleep(n.ctx, retryInterval) && n.index.Load().byID[owned.route.RegionId] == owned {
 			isFinal, err := n.server.logReader.IsFinal(n.ctx, owned.GetUndecidedLog())
 			if isFinal {
