@@ -28,8 +28,8 @@ type nodeFlags struct {
 
 func (f *nodeFlags) addFlags(command *cobra.Command, peerPort, httpPort int) {
 	flags := command.Flags()
-	flags.StringVar(&f.name, "name", "", "name of this node, unique in the cluster (default: the host name; servers on one kernel share one)")
-	flags.StringVar(&f.machineID, "machine-id", "", "nodes with equal ids fail together (default: the host name)")
+	flags.StringVar(&f.name, "name", "", "name of this node, unique in the cluster (default: the host name)")
+	flags.StringVar(&f.machineID, "machine-id", "", "nodes with equal ids fail together (default: the host name; servers on one kernel share one)")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "directory of this node's data (required)")
 	flags.StringVar(&f.peerListen, "peer-listen", fmt.Sprint("127.0.0.1:", peerPort), "address for other nodes")
 	flags.StringVar(&f.httpListen, "http-listen", fmt.Sprint("127.0.0.1:", httpPort), "address of /metrics, /healthz and the console")
