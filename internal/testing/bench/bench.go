@@ -138,7 +138,7 @@ func (l *leader) createTable(ctx context.Context) error {
 		return fmt.Errorf("create table %s: %w", table, err)
 	}
 	return l.fleet.SetConfig(ctx, generator.Config{
-		Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime,
+		Workload: l.Workload, Table: table, HistoryEnd: time.Now().Truncate(time.Second), IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime,
 		IsRemote: l.isRemote, IsBusyWaiting: l.isBusyWaiting, ReservedCPUs: l.reservedCPUs,
 	})
 }

@@ -38,6 +38,8 @@ type scenario struct {
 	generatorCount          int
 	// prepare adjusts the store before the run.
 	prepare func(*memoryStore)
+	// adjustWorkload changes the parsed workload.
+	adjustWorkload func(*workload.Workload)
 }
 
 // runBenchmark executes the benchmark in virtual time.
@@ -46,6 +48,9 @@ func (s scenario) runBenchmark(t *testing.T) (result *report.Report, store *memo
 	  "data": {"meters": 96, "readings_per_meter": 6, "interval_seconds": 900, "columns": 8, "value_bytes": 11},
 	  "clients": 6, "warmup_seconds": 1, "duration_seconds": 20, "operations": [%s] %s}`, s.operations, s.extraFields))
 	require.NoError(t, err)
+	if s.adjustWorkload != nil {
+		s.adjustWorkload(w)
+	}
 	s.Workload, s.RateScale, s.Observer, s.isVirtualTime = w, 1, lineObserver{io.Discard}, true
 	// With one thread, the generator delays requests to send them in groups.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0))))

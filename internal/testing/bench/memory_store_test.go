@@ -44,6 +44,11 @@ type memoryStore struct {
 	servers      []driver.Server
 	calls        map[string]int
 	stalledUntil map[string]time.Time
+
+	createdAt time.Time
+	// flushedTimestamps holds the newestTimestamp at each flush of the table.
+	newestTimestamp   int64
+	flushedTimestamps []int64
 }
 
 func newMemoryStore(serverCount int) *memoryStore {
@@ -155,6 +160,7 @@ func (s *memoryStore) Write(_ context.Context, mutations []driver.Mutation) erro
 	defer s.mutex.Unlock()
 	for _, mutation := range mutations {
 		key := string(mutation.Key)
+		s.newestTimestamp = max(s.newestTimestamp, mutation.Timestamp)
 		index, isPresent := slices.BinarySearch(s.keys, key)
 		if isPresent && s.hasDefect(ignoresOverwrites) || !isPresent && s.hasDefect(losesAppends) {
 			continue
@@ -185,6 +191,7 @@ func (s *memoryStore) DeleteRange(_ context.Context, start, end []byte) error {
 func (s *memoryStore) Echo(context.Context, []byte, int, int) error { return s.countCall("echo") }
 
 func (s *memoryStore) CreateTable(_ context.Context, _ string, splitKeys [][]byte) error {
+	s.createdAt = time.Now()
 	bounds := slices.Concat([][]byte{nil}, splitKeys, [][]byte{nil})
 	for index := range len(bounds) - 1 {
 		s.regions = append(s.regions, driver.Region{StartKey: bounds[index], EndKey: bounds[index+1], Server: s.servers[index%len(s.servers)].Name})
@@ -193,7 +200,6 @@ func (s *memoryStore) CreateTable(_ context.Context, _ string, splitKeys [][]byt
 }
 
 func (s *memoryStore) ListRegions(context.Context) ([]driver.Region, error) { return s.regions, nil }
-func (s *memoryStore) FlushTable(context.Context) error                     { return s.countCall("flush table") }
 func (s *memoryStore) FlushRegion(context.Context, []byte) error            { return s.countCall("flush") }
 func (s *memoryStore) CompactRegion(context.Context, []byte) error          { return s.countCall("compact") }
 func (s *memoryStore) MoveRegion(context.Context, []byte) error             { return s.countCall("move") }
@@ -202,6 +208,11 @@ func (s *memoryStore) MergeRegion(context.Context, []byte) error            { re
 func (s *memoryStore) DrainServer(context.Context, string) error            { return s.countCall("drain") }
 func (s *memoryStore) IsPageCacheExcluded() bool                            { return false }
 func (s *memoryStore) GetGeneratorArguments() []string                      { return nil }
+
+func (s *memoryStore) FlushTable(context.Context) error {
+	s.flushedTimestamps = append(s.flushedTimestamps, s.newestTimestamp)
+	return s.countCall("flush table")
+}
 
 func (s *memoryStore) SetPaused(_ context.Context, _, isBalancerPaused bool) error {
 	s.isLoaded.Store(!isBalancerPaused)

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// historyFileCount is the number of files over which the history is spread.
+	// historyFileCount is the number of files over which the newest window of the history is spread.
 	historyFileCount = 3
 	// flushConcurrency bounds the flush calls in flight for a backlog.
 	flushConcurrency = 32
@@ -64,33 +64,40 @@ func (l *leader) getAllMeters() []dataset.MeterRange {
 	return []dataset.MeterRange{{End: l.dataset.Meters}}
 }
 
-// loadHistory writes time slices of shrinking size, as size-tiered compaction
-// leaves them. Each slice also has a third of the status rows, so that the files
-// overlap even if the history is empty. Only the first slice, which may exceed
-// memory many times, is compacted while it loads.
+// loadHistory writes the files that compaction would leave, oldest first: one for each
+// closed window, with all status rows, and then slices of shrinking size, as size tiers
+// have. Each slice also has a third of the status rows, so that the files overlap even
+// if the history is empty. Compaction pauses after the first slice, which may exceed
+// memory many times.
 func (l *leader) loadHistory(ctx context.Context) error {
 	regions, err := l.cluster.ListRegions(ctx)
 	if err != nil {
 		return err
 	}
-	step := generator.LoadStep{Meters: l.dataset.GetMeterRanges(regions), StatusModulus: historyFileCount, IsHistory: true}
+	closedWindows := l.dataset.ListClosedWindows()
+	step := generator.LoadStep{Meters: l.dataset.GetMeterRanges(regions), IsHistory: true, HasTimestamps: len(closedWindows) > 0}
 	remainingCount := max(0, l.dataset.ReadingsPerMeter-1)
-	for number := range historyFileCount {
-		readingCount := remainingCount
-		if laterFileCount := historyFileCount - 1 - number; laterFileCount > 0 {
-			readingCount = max(0, min(remainingCount*3/4, remainingCount-laterFileCount))
+	for number := range len(closedWindows) + historyFileCount {
+		if number < len(closedWindows) {
+			step.ReadingCount, step.StatusModulus = closedWindows[number], 1
+		} else {
+			step.ReadingCount, step.StatusModulus = remainingCount, historyFileCount
+			if laterFileCount := len(closedWindows) + historyFileCount - 1 - number; laterFileCount > 0 {
+				step.ReadingCount = max(0, min(remainingCount*3/4, remainingCount-laterFileCount))
+			}
 		}
-		remainingCount -= readingCount
-		if err := l.cluster.SetPaused(ctx, number > 0, true); err != nil {
+		if err := l.cluster.SetPaused(ctx, number > len(closedWindows), true); err != nil {
 			return err
 		}
-		step.Number, step.FirstReading, step.ReadingCount = number, step.FirstReading+step.ReadingCount, readingCount
+		step.Number = number
 		if err := l.fleet.LoadStep(ctx, step); err != nil {
 			return err
 		}
 		if err := l.cluster.FlushTable(ctx); err != nil {
 			return fmt.Errorf("flush table: %w", err)
 		}
+		step.FirstReading += step.ReadingCount
+		remainingCount -= step.ReadingCount
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 )
@@ -51,6 +52,8 @@ type Dataset struct {
 	workload.Data
 	// Qualifiers holds the name of each column, in ascending order.
 	Qualifiers [][]byte
+	// HistoryEnd is the time of the newest preloaded reading.
+	HistoryEnd time.Time
 	seed       uint64
 }
 

@@ -17,6 +17,9 @@ type Cell = row.Cell
 type Mutation struct {
 	Key   []byte
 	Cells []Cell
+	// Timestamp dates the cells of old readings, in Unix microseconds. If it is zero,
+	// or the store ignores it, they get the current time.
+	Timestamp int64
 }
 
 // RowVisitor receives one row, with its cells in qualifier order. The

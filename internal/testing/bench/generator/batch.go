@@ -13,6 +13,15 @@ type batch struct {
 	mutations []driver.Mutation
 	cells     []driver.Cell
 	bytes     []byte
+	// history is nil unless the batch loads a step with timestamps.
+	history *LoadStep
+}
+
+func (g *Generator) newLoadBatch(step *LoadStep) batch {
+	if step.HasTimestamps {
+		return batch{dataset: g.dataset, history: step}
+	}
+	return batch{dataset: g.dataset}
 }
 
 func (b *batch) reset() {
@@ -33,6 +42,10 @@ func (b *batch) addWrite(write oracle.Write) {
 				b.cells = append(b.cells, driver.Cell{Qualifier: qualifier, Value: b.bytes[start:]})
 			}
 		}
-		b.mutations = append(b.mutations, driver.Mutation{Key: key, Cells: b.cells[firstCell:]})
+		mutation := driver.Mutation{Key: key, Cells: b.cells[firstCell:]}
+		if step := b.history; step != nil { // A status row is as old as the step's last reading.
+			mutation.Timestamp = b.dataset.GetTimestamp(min(row.Reading, step.FirstReading+step.ReadingCount-1))
+		}
+		b.mutations = append(b.mutations, mutation)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,8 @@ import (
 type Config struct {
 	Workload *workload.Workload
 	Table    string
+	// HistoryEnd is the time of the newest preloaded reading.
+	HistoryEnd time.Time
 	// Index is this generator's number, out of Count.
 	Index, Count int
 	// IsEcho replaces each request by an echo of the same size.
@@ -53,6 +56,7 @@ type Generator struct {
 // New returns a generator for an empty table.
 func New(config Config, store driver.Store) *Generator {
 	data := dataset.New(config.Workload)
+	data.HistoryEnd = config.HistoryEnd
 	partition := dataset.NewPartition(config.Workload, config.Index, config.Count)
 	g := &Generator{config: config, store: store, dataset: data, partition: partition, oracle: oracle.New(config.Workload, data, partition)}
 	g.recorder.Store(measure.NewRecorder(config.Workload))

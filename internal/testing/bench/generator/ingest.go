@@ -41,7 +41,7 @@ func (g *Generator) ingestRows(ctx context.Context, ingester driver.Ingester, st
 
 func (g *Generator) iterateSortedRows(step *LoadStep, meters dataset.MeterRange) iter.Seq[driver.Mutation] {
 	return func(yield func(driver.Mutation) bool) {
-		rows := batch{dataset: g.dataset}
+		rows := g.newLoadBatch(step)
 		yieldWrite := func(write oracle.Write) bool {
 			rows.reset()
 			rows.addWrite(write)

@@ -31,6 +31,8 @@ type LoadStep struct {
 	// FirstReading readings so far.
 	IsHistory    bool
 	FirstReading int
+	// HasTimestamps dates the cells of the history by their readings.
+	HasTimestamps bool
 }
 
 // LoadRows writes the generator's share of a step.
@@ -40,7 +42,7 @@ func (g *Generator) LoadRows(ctx context.Context, step LoadStep) error {
 		return g.ingestRows(ctx, ingester, step)
 	}
 	return g.processBlocks(ctx, step.Meters, func(ctx context.Context, client driver.Client, blocks iter.Seq[dataset.MeterRange]) error {
-		l := loader{Generator: g, client: client, batch: batch{dataset: g.dataset}}
+		l := loader{Generator: g, client: client, batch: g.newLoadBatch(&step)}
 		for block := range blocks {
 			for meter := block.Start; meter < block.End; meter++ {
 				for write := range g.iterateLoadWrites(&step, meter) {
@@ -75,7 +77,7 @@ func (g *Generator) yieldFirstVersions(step *LoadStep, meter, firstReading int, 
 			return false
 		}
 	}
-	return step.StatusModulus == 0 || meter%step.StatusModulus != step.Number || yieldRow(dataset.Status)
+	return step.StatusModulus == 0 || meter%step.StatusModulus != step.Number%step.StatusModulus || yieldRow(dataset.Status)
 }
 
 func (g *Generator) yieldBacklogWrites(step *LoadStep, meter, readingCount int, yield func(oracle.Write) bool) bool {

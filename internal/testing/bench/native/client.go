@@ -1,6 +1,7 @@
 package native
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
@@ -58,8 +60,9 @@ func (s *scratch) buildMutation(index int, source driver.Mutation) *client.Mutat
 	if len(source.Cells) == 0 {
 		mutation.DeleteRow()
 	}
+	timestamp := cmp.Or(source.Timestamp, row.ServerTimestamp)
 	for _, cell := range source.Cells {
-		mutation.Set(family, string(cell.Qualifier), cell.Value)
+		mutation.SetAt(family, string(cell.Qualifier), timestamp, cell.Value)
 	}
 	return mutation
 }
