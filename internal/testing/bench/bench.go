@@ -130,6 +130,13 @@ func (l *leader) showEvent(format string, arguments ...any) {
 func (l *leader) createTable(ctx context.Context) error {
 	table := fmt.Sprintf("bench_%08x", rand.Uint32())
 	l.showEvent("creating table %s with %d regions", table, l.Workload.Cluster.Regions)
+	if ttlSeconds := l.Workload.Data.TTLSeconds; ttlSeconds > 0 {
+		expirer, canExpire := l.cluster.(driver.Expirer)
+		if !canExpire {
+			return fmt.Errorf("data.ttl_seconds=%d, but the driver of this store sets no TTL; remove the field", ttlSeconds)
+		}
+		expirer.SetTTL(time.Duration(ttlSeconds) * time.Second)
+	}
 	var splitKeys [][]byte
 	for index := 1; index < l.Workload.Cluster.Regions; index++ {
 		splitKeys = append(splitKeys, dataset.AppendPrefix(nil, l.Workload.GetRegionStart(index)))

@@ -29,7 +29,9 @@ const everyOperation = `
   {"type": "put_status", "rate": 30, "columns": 2, "meters": {"distribution": "zipf", "exponent": 1.1}},
   {"type": "overwrite", "rate": 20, "meters": {"distribution": "range", "key_fraction": 0.1, "traffic_fraction": 0.9, "shift_seconds": 3}},
   {"type": "delete_row", "rate": 10, "meters": {"distribution": "zipf", "exponent": 1.1}},
-  {"type": "delete_range", "rate": 2, "rows": {"min": 2, "max": 9}}`
+  {"type": "delete_range", "rate": 2, "rows": {"min": 2, "max": 9}},
+  {"type": "scan_meters", "rate": 5, "rows": {"min": 1, "max": 9}, "meter_count": 7},
+  {"name": "upload", "type": "append", "rate": 5, "rows": {"min": 1, "max": 3}, "meter_count": 3}`
 
 // scenario is a benchmark of a memoryStore.
 type scenario struct {

@@ -139,7 +139,7 @@ func (f *commandFlags) planGenerators() (count int, mode generatorMode, err erro
 	}
 	var threadCount float64
 	for _, operation := range w.Operations {
-		threadCount += f.RateScale * operation.GetMeanRate(w.DurationSeconds) * (1.0/requestRatePerThread + operation.Rows.GetMean()/rowRatePerThread)
+		threadCount += f.RateScale * operation.GetMeanRate(w.DurationSeconds) * (1.0/requestRatePerThread + operation.GetMeanRowCount()/rowRatePerThread)
 	}
 	count = chooseCount(max(threadCount, min(spareThreadFactor*threadCount, coreCount/2)), coreCount/2)
 	if f.hasCallbackClients && float64(count) >= max(threadCount, coreCount/coresPerGenerator) {

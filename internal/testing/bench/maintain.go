@@ -29,7 +29,7 @@ func (l *leader) maintainRegions(ctx context.Context, w *workload.Workload, cloc
 	var bytesPerSecond float64
 	for _, operation := range w.Operations {
 		if operation.Type.IsWrite() {
-			bytesPerSecond += operation.GetMeanRate(w.DurationSeconds) * operation.Rows.GetMean() * float64(l.dataset.GetRowBytes(operation.Columns))
+			bytesPerSecond += operation.GetMeanRate(w.DurationSeconds) * operation.GetMeanRowCount() * float64(l.dataset.GetRowBytes(operation.Columns))
 		}
 	}
 	if l.IsEcho || w.Aging != nil || bytesPerSecond == 0 {

@@ -25,6 +25,11 @@ const (
 	duplicatesScanRows
 	skipsScanRows
 	failsGets
+	losesLastRowOfBatch
+	endsScansEarly
+	dropsTrailingZeros
+	ignoresTTL
+	expiresEarly
 )
 
 // memoryStore implements every driver interface over a sorted map.
@@ -49,10 +54,16 @@ type memoryStore struct {
 	// flushedTimestamps holds the newestTimestamp at each flush of the table.
 	newestTimestamp   int64
 	flushedTimestamps []int64
+	ttl               time.Duration
+	// cellTimes holds the timestamp of each cell that was written with one, by key and qualifier.
+	cellTimes map[[2]string]time.Time
 }
 
 func newMemoryStore(serverCount int) *memoryStore {
-	s := &memoryStore{rows: map[string]map[string][]byte{}, calls: map[string]int{}, stalledUntil: map[string]time.Time{}, getSlot: make(chan struct{}, 1)}
+	s := &memoryStore{
+		rows: map[string]map[string][]byte{}, cellTimes: map[[2]string]time.Time{},
+		calls: map[string]int{}, stalledUntil: map[string]time.Time{}, getSlot: make(chan struct{}, 1),
+	}
 	for index := range serverCount {
 		s.servers = append(s.servers, driver.Server{Name: fmt.Sprint("server-", index), IsLive: true})
 	}
@@ -84,6 +95,9 @@ func (s *memoryStore) readRow(key string, columns [][]byte) []driver.Cell {
 	defer s.mutex.Unlock()
 	var cells []driver.Cell
 	for _, qualifier := range slices.Sorted(maps.Keys(s.rows[key])) {
+		if s.isExpired(key, qualifier) {
+			continue
+		}
 		if columns == nil || slices.ContainsFunc(columns, func(column []byte) bool { return string(column) == qualifier }) {
 			cells = append(cells, driver.Cell{Qualifier: []byte(qualifier), Value: bytes.Clone(s.rows[key][qualifier])})
 		}
@@ -91,7 +105,20 @@ func (s *memoryStore) readRow(key string, columns [][]byte) []driver.Cell {
 	if len(cells) > 0 && s.hasDefect(corruptsValues) {
 		cells[0].Value[0] ^= 0x40
 	}
+	if len(cells) > 0 && s.hasDefect(dropsTrailingZeros) {
+		cells[0].Value = bytes.TrimRight(cells[0].Value, "0")
+	}
 	return cells
+}
+
+func (s *memoryStore) SetTTL(ttl time.Duration) { s.ttl = ttl }
+
+func (s *memoryStore) isExpired(key, qualifier string) bool {
+	cellTime, hasTimestamp := s.cellTimes[[2]string{key, qualifier}]
+	if s.hasDefect(expiresEarly) {
+		cellTime = cellTime.Add(-time.Minute)
+	}
+	return hasTimestamp && s.ttl > 0 && time.Since(cellTime) >= s.ttl && !s.hasDefect(ignoresTTL)
 }
 
 func (s *memoryStore) OpenClient(string) (driver.Client, error) { return s, s.countCall("open") }
@@ -141,6 +168,9 @@ func (s *memoryStore) Scan(_ context.Context, scan driver.Scan, visit driver.Row
 	if len(keys) > 3 && s.hasDefect(skipsScanRows) {
 		keys = slices.Delete(keys, 2, 3)
 	}
+	if len(keys) > 3 && s.hasDefect(endsScansEarly) {
+		keys = keys[:len(keys)-1]
+	}
 	rowCount := 0
 	for _, key := range keys {
 		if cells := s.readRow(key, scan.Columns); len(cells) > 0 {
@@ -158,6 +188,9 @@ func (s *memoryStore) Write(_ context.Context, mutations []driver.Mutation) erro
 	s.waitForOwner(mutations[0].Key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(mutations) > 1 && s.hasDefect(losesLastRowOfBatch) {
+		mutations = mutations[:len(mutations)-1]
+	}
 	for _, mutation := range mutations {
 		key := string(mutation.Key)
 		s.newestTimestamp = max(s.newestTimestamp, mutation.Timestamp)
@@ -173,6 +206,10 @@ func (s *memoryStore) Write(_ context.Context, mutations []driver.Mutation) erro
 		}
 		for _, cell := range mutation.Cells {
 			s.rows[key][string(cell.Qualifier)] = bytes.Clone(cell.Value)
+			delete(s.cellTimes, [2]string{key, string(cell.Qualifier)})
+			if mutation.Timestamp != 0 {
+				s.cellTimes[[2]string{key, string(cell.Qualifier)}] = time.UnixMicro(mutation.Timestamp)
+			}
 		}
 	}
 	return nil

@@ -75,7 +75,7 @@ func (l *leader) loadHistory(ctx context.Context) error {
 		return err
 	}
 	closedWindows := l.dataset.ListClosedWindows()
-	step := generator.LoadStep{Meters: l.dataset.GetMeterRanges(regions), IsHistory: true, HasTimestamps: len(closedWindows) > 0}
+	step := generator.LoadStep{Meters: l.dataset.GetMeterRanges(regions), IsHistory: true, HasTimestamps: l.dataset.HasTimestamps()}
 	remainingCount := max(0, l.dataset.ReadingsPerMeter-1)
 	for number := range len(closedWindows) + historyFileCount {
 		if number < len(closedWindows) {

@@ -106,3 +106,17 @@ func TestParseDigitsRejectsEveryOtherByte(t *testing.T) {
 		}
 	}
 }
+
+func FuzzDecimalValueIdentifiesWriteCounter(f *testing.F) {
+	f.Add([]byte("229.10"), uint8(1), uint32(7))
+	f.Add([]byte("00"), uint8(3), uint32(0))
+	data := New(&workload.Workload{Data: workload.Data{Meters: 1, IntervalSeconds: 900, Columns: 256, ValueFormat: workload.Decimal}})
+	f.Fuzz(func(t *testing.T, text []byte, column uint8, counter uint32) {
+		values := data.GetValues(Row{Reading: 5})
+		found, isValid := values.FindWriteCounter(values.Append(nil, int(column), counter), int(column))
+		require.True(t, isValid)
+		require.Equal(t, counter, found)
+		found, isValid = values.FindWriteCounter(text, int(column))
+		require.Equal(t, bytes.Equal(text, values.Append(nil, int(column), found)), isValid)
+	})
+}

@@ -55,11 +55,12 @@ type Dataset struct {
 	// HistoryEnd is the time of the newest preloaded reading.
 	HistoryEnd time.Time
 	seed       uint64
+	isDecimal  bool
 }
 
 // New returns the dataset of a workload.
 func New(w *workload.Workload) *Dataset {
-	dataset := &Dataset{Data: w.Data, seed: Hash(uint64(w.Seed), 0)}
+	dataset := &Dataset{Data: w.Data, seed: Hash(uint64(w.Seed), 0), isDecimal: w.Data.ValueFormat == workload.Decimal}
 	width := len(fmt.Sprint(w.Data.Columns - 1))
 	for column := range w.Data.Columns {
 		dataset.Qualifiers = append(dataset.Qualifiers, fmt.Appendf(nil, "c%0*d", width, column))
@@ -69,7 +70,7 @@ func New(w *workload.Workload) *Dataset {
 
 // GetRowBytes returns the logical size of a row with columnCount columns.
 func (d *Dataset) GetRowBytes(columnCount int) int {
-	return KeyBytes + columnCount*(len(d.Qualifiers[0])+d.ValueBytes)
+	return KeyBytes + columnCount*(len(d.Qualifiers[0])+cmp.Or(d.ValueBytes, meanDecimalBytes))
 }
 
 // AppendPrefix appends the common prefix of a meter's keys.

@@ -6,7 +6,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
-const wordBytes = 8
+const (
+	wordBytes            = 8
+	measurementKindCount = 4
+)
 
 // Hash combines two numbers with the SplitMix64 finalizer.
 func Hash(seed, value uint64) uint64 {
@@ -18,20 +21,21 @@ func Hash(seed, value uint64) uint64 {
 
 // Values derives the cell values of one row.
 //
-// A value is a sequence of big-endian 64-bit measurements, the last one
-// truncated to its low bytes. Each measurement is a function of the seed, the
+// A value is one measurement as decimal text, or a sequence of big-endian 64-bit
+// ones, the last truncated to its low bytes. Each measurement is a function of the seed, the
 // row and the column, plus the write counter. Two writes of a cell therefore
 // differ unless their counters are equal modulo the range of a measurement.
 type Values struct {
 	meterHash, rowHash uint64
 	reading            uint64
 	valueBytes         int
+	isDecimal          bool
 }
 
 // GetValues returns the values of a row.
 func (d *Dataset) GetValues(row Row) Values {
 	meterHash := Hash(d.seed, uint64(row.Meter))
-	values := Values{meterHash: meterHash, rowHash: Hash(meterHash, uint64(row.Reading)), valueBytes: d.ValueBytes}
+	values := Values{meterHash: meterHash, rowHash: Hash(meterHash, uint64(row.Reading)), valueBytes: d.ValueBytes, isDecimal: d.isDecimal}
 	if row.Reading != Status {
 		values.reading = uint64(row.Reading)
 	}
@@ -70,7 +74,7 @@ func (d *Dataset) IsFirstVersion(row Row, cells []driver.Cell) bool {
 func (v *Values) getMeasurement(column, offset int) uint64 {
 	field := uint64(column)<<32 | uint64(offset)
 	noise := Hash(v.rowHash, field)
-	switch (uint(column) + uint(offset)/wordBytes) % 4 {
+	switch (uint(column) + uint(offset)/wordBytes) % measurementKindCount {
 	case 0: // energy in watt-hours
 		constant := Hash(v.meterHash, field)
 		return constant>>38 + v.reading*(256+constant&255) + noise&255
@@ -88,6 +92,9 @@ func (v *Values) getMeasurement(column, offset int) uint64 {
 
 // Append appends the value that the write with writeCounter gives a column.
 func (v *Values) Append(buffer []byte, column int, writeCounter uint32) []byte {
+	if v.isDecimal {
+		return v.appendDecimal(buffer, column, writeCounter)
+	}
 	for offset := 0; offset < v.valueBytes; offset += wordBytes {
 		var word [wordBytes]byte
 		binary.BigEndian.PutUint64(word[:], v.getMeasurement(column, offset)+uint64(writeCounter))
@@ -98,6 +105,9 @@ func (v *Values) Append(buffer []byte, column int, writeCounter uint32) []byte {
 
 // Match reports whether value equals what Append produces.
 func (v *Values) Match(value []byte, column int, writeCounter uint32) bool {
+	if v.isDecimal {
+		return v.matchDecimal(value, column, writeCounter)
+	}
 	if len(value) != v.valueBytes {
 		return false
 	}
@@ -111,7 +121,11 @@ func (v *Values) Match(value []byte, column int, writeCounter uint32) bool {
 
 // FindWriteCounter returns the lowest write counter that produces value.
 func (v *Values) FindWriteCounter(value []byte, column int) (writeCounter uint32, isValid bool) {
-	writeCounter = uint32(v.subtractMeasurement(value, column, 0, 0))
+	if v.isDecimal {
+		writeCounter = uint32(parseDecimalDigits(value) - v.getMeasurement(column, 0))
+	} else {
+		writeCounter = uint32(v.subtractMeasurement(value, column, 0, 0))
+	}
 	return writeCounter, v.Match(value, column, writeCounter)
 }
 

@@ -118,6 +118,12 @@ type Cluster interface {
 	Close() error
 }
 
+// Expirer is implemented by the Cluster of a store that expires a cell by its Mutation.Timestamp.
+type Expirer interface {
+	// SetTTL precedes CreateTable.
+	SetTTL(ttl time.Duration)
+}
+
 // Nodes injects faults into the processes of a cluster.
 type Nodes interface {
 	KillNode(name string) error

@@ -67,5 +67,10 @@ func (w *worker) addToLoader(ctx context.Context, l *loader) error {
 	if !w.prepareWrite() {
 		return nil
 	}
-	return l.addWrite(ctx, w.write, true)
+	for _, write := range w.writes {
+		if err := l.addWrite(ctx, write, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }

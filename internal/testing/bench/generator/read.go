@@ -73,9 +73,7 @@ func (w *worker) prepareGet() [][]byte {
 	r.keys, r.rows, r.bytes, r.checkedCount = r.keys[:0], r.rows[:0], r.bytes[:0], 0
 	w.addGetKey(w.request.Meter)
 	for len(r.keys) < w.request.RowCount {
-		if meter := w.sampler.SampleMeter(w.random, w.request.At); w.partition.Contains(meter) {
-			w.addGetKey(meter)
-		}
+		w.addGetKey(w.sampleOwnMeter())
 	}
 	return r.keys
 }
@@ -151,6 +149,22 @@ func (w *worker) prepareRangeScan() driver.Scan {
 	expected.Last = dataset.Row{Meter: w.dataset.Meters - 1, Reading: dataset.Status}
 	r.bytes = w.dataset.AppendKey(r.bytes[:0], expected.First)
 	return w.beginScan(r.bytes, nil, expected)
+}
+
+// scanMeters reads the same readings of consecutive meters, with one scan after another.
+func (w *worker) scanMeters(ctx context.Context) error {
+	r, rowCount := &w.reader, w.request.RowCount
+	firstReading := max(0, min(w.sampleRow(w.request.Meter).Reading, w.oracle.GetReadingCount(w.request.Meter)-rowCount))
+	for offset := range w.sampler.Operation.MeterCount {
+		meter := (w.request.Meter + offset) % w.dataset.Meters
+		expected := oracle.Scan{First: dataset.Row{Meter: meter, Reading: firstReading}, Last: dataset.Row{Meter: meter, Reading: firstReading + rowCount - 1}}
+		r.bytes = w.dataset.AppendAbsentKey(w.dataset.AppendKey(r.bytes[:0], expected.First), expected.Last)
+		if err := w.sendScan(ctx, w.beginScan(r.bytes[:dataset.KeyBytes], r.bytes[dataset.KeyBytes:], expected)); err != nil {
+			return err
+		}
+		w.recordViolation(r.scanChecker.CheckEnd())
+	}
+	return nil
 }
 
 func (w *worker) beginScan(start, end []byte, expected oracle.Scan) driver.Scan {

@@ -40,7 +40,7 @@ type worker struct {
 	// The current request.
 	task
 	client  driver.Client
-	write   oracle.Write
+	writes  []oracle.Write
 	outcome measure.Outcome
 }
 
@@ -65,7 +65,8 @@ func (w *worker) isEcho() bool { return w.config.IsEcho || w.sampler.Operation.I
 func (w *worker) startWithCallback(ctx context.Context) bool {
 	client, hasCallbacks := w.client.(driver.CallbackClient)
 	operation, r := w.sampler.Operation, &w.reader
-	if !hasCallbacks || w.request.RowCount != 1 || operation.Type == workload.Scan || operation.Type == workload.DeleteRange {
+	if !hasCallbacks || w.request.RowCount != 1 || operation.MeterCount > 1 ||
+		operation.Type == workload.Scan || operation.Type == workload.ScanMeters || operation.Type == workload.DeleteRange {
 		return false
 	}
 	switch {
@@ -98,6 +99,8 @@ func (w *worker) sendBlocking(ctx context.Context) error {
 		return w.sendWrite(ctx)
 	case operationType == workload.Scan:
 		return w.sendScan(ctx, w.prepareRangeScan())
+	case operationType == workload.ScanMeters:
+		return w.scanMeters(ctx)
 	case operationType == workload.GetLatest:
 		return w.sendScan(ctx, w.prepareGetLatest())
 	default:
@@ -109,11 +112,11 @@ func (w *worker) sendBlocking(ctx context.Context) error {
 func (w *worker) finishRequest(err error) {
 	w.outcome.Failure = err
 	switch operationType := w.sampler.Operation.Type; {
-	case err != nil || w.isEcho():
+	case err != nil || w.isEcho() || operationType == workload.ScanMeters:
 	case operationType.IsWrite():
-		w.outcome.RowCount = w.write.RowCount
-		if w.write.RowCount > 0 {
-			w.oracle.Acknowledge(w.write)
+		for _, write := range w.writes {
+			w.outcome.RowCount += write.RowCount
+			w.oracle.Acknowledge(write)
 		}
 	case operationType == workload.Scan || operationType == workload.GetLatest:
 		w.recordViolation(w.reader.scanChecker.CheckEnd())
@@ -138,23 +141,43 @@ func (w *worker) sampleRow(meter int) dataset.Row {
 	return dataset.Row{Meter: meter, Reading: w.sampler.SampleReading(w.random, w.oracle.GetReadingCount(meter))}
 }
 
-// prepareWrite records the write, and returns false if the meter has no reading
-// for it yet.
+// sampleOwnMeter draws a further meter of the request from the generator's partition.
+func (w *worker) sampleOwnMeter() int {
+	for {
+		if meter := w.sampler.SampleMeter(w.random, w.request.At); w.partition.Contains(meter) {
+			return meter
+		}
+	}
+}
+
+// prepareWrite records one write for each meter of the request, and returns false
+// if the meter has no reading for it yet.
 func (w *worker) prepareWrite() bool {
+	var write oracle.Write
 	switch w.sampler.Operation.Type {
 	case workload.Append:
-		w.write = w.oracle.BeginAppend(w.request.Meter, w.request.RowCount, w.sampleColumns())
+		write = w.oracle.BeginAppend(w.request.Meter, w.request.RowCount, w.sampleColumns())
 	case workload.DeleteRow, workload.DeleteRange:
-		w.write = w.oracle.BeginUpdate(w.sampleRow(w.request.Meter), w.request.RowCount, oracle.Columns{})
+		write = w.oracle.BeginUpdate(w.sampleRow(w.request.Meter), w.request.RowCount, oracle.Columns{})
 	default:
-		w.write = w.oracle.BeginUpdate(w.sampleRow(w.request.Meter), 1, w.sampleColumns())
+		write = w.oracle.BeginUpdate(w.sampleRow(w.request.Meter), 1, w.sampleColumns())
 	}
-	return w.write.RowCount > 0
+	w.writes = w.writes[:0]
+	if write.RowCount == 0 {
+		return false
+	}
+	w.writes = append(w.writes, write)
+	for len(w.writes) < w.sampler.Operation.MeterCount {
+		w.writes = append(w.writes, w.oracle.BeginAppend(w.sampleOwnMeter(), write.RowCount, write.Columns))
+	}
+	return true
 }
 
 func (w *worker) buildMutations() []driver.Mutation {
 	w.batch.reset()
-	w.batch.addWrite(w.write)
+	for _, write := range w.writes {
+		w.batch.addWrite(write)
+	}
 	return w.batch.mutations
 }
 
@@ -165,8 +188,9 @@ func (w *worker) sendWrite(ctx context.Context) error {
 	if w.sampler.Operation.Type != workload.DeleteRange {
 		return w.client.Write(ctx, w.buildMutations())
 	}
-	last := dataset.Row{Meter: w.write.First.Meter, Reading: w.write.First.Reading + w.write.RowCount - 1}
-	return w.client.DeleteRange(ctx, w.dataset.AppendKey(nil, w.write.First), w.dataset.AppendAbsentKey(nil, last))
+	first := w.writes[0].First
+	last := dataset.Row{Meter: first.Meter, Reading: first.Reading + w.writes[0].RowCount - 1}
+	return w.client.DeleteRange(ctx, w.dataset.AppendKey(nil, first), w.dataset.AppendAbsentKey(nil, last))
 }
 
 // prepareEcho sets reader.bytes to a key of the request's meter, and returns the
@@ -177,7 +201,7 @@ func (w *worker) prepareEcho() (rowBytes int) {
 	if operation.Type == workload.DeleteRow || operation.Type == workload.DeleteRange {
 		return dataset.KeyBytes
 	}
-	return w.request.RowCount * w.dataset.GetRowBytes(operation.Columns)
+	return operation.MeterCount * w.request.RowCount * w.dataset.GetRowBytes(operation.Columns)
 }
 
 func (w *worker) divideEchoBytes(rowBytes int) (requestBytes, replyBytes int) {

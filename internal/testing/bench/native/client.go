@@ -1,7 +1,6 @@
 package native
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -60,7 +59,11 @@ func (s *scratch) buildMutation(index int, source driver.Mutation) *client.Mutat
 	if len(source.Cells) == 0 {
 		mutation.DeleteRow()
 	}
-	timestamp := cmp.Or(source.Timestamp, row.ServerTimestamp)
+	timestamp := row.ServerTimestamp
+	if source.Timestamp != 0 {
+		timestamp = source.Timestamp
+		mutation.AllowExpiredCells() // A history may be longer than the TTL.
+	}
 	for _, cell := range source.Cells {
 		mutation.SetAt(family, string(cell.Qualifier), timestamp, cell.Value)
 	}

@@ -24,6 +24,7 @@ type Cluster struct {
 	// ChangeRetention is that of the table. Set it before CreateTable.
 	ChangeRetention time.Duration
 
+	ttl    time.Duration
 	target Target
 	admin  *client.Client
 	// table is nil until CreateTable.
@@ -66,13 +67,16 @@ func (c *Cluster) cacheAddresses(status client.Status) {
 	}
 }
 
+// SetTTL implements driver.Expirer.
+func (c *Cluster) SetTTL(ttl time.Duration) { c.ttl = ttl }
+
 // CreateTable implements driver.Cluster.
 func (c *Cluster) CreateTable(ctx context.Context, table string, splitKeys [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
 	c.table = c.admin.Table(table).WithRowReuse()
 	return c.admin.CreateTable(ctx, client.TableSpec{
-		Name: table, Families: []client.Family{{Name: family, MaxVersions: 1}}, SplitKeys: splitKeys, ChangeRetention: c.ChangeRetention,
+		Name: table, Families: []client.Family{{Name: family, MaxVersions: 1, TTL: c.ttl}}, SplitKeys: splitKeys, ChangeRetention: c.ChangeRetention,
 	})
 }
 

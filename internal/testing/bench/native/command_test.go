@@ -65,6 +65,12 @@ func TestCommands(t *testing.T) {
 		runBench(t)
 	})
 
+	t.Run("bench with uploads and a TTL", func(t *testing.T) {
+		for name, operation := range runWorkload(t, "testdata/upload.json", "--generators", "2").Operations {
+			require.Positive(t, operation.RowCount, name)
+		}
+	})
+
 	t.Run("bench with racks", func(t *testing.T) {
 		faults := runWorkload(t, "testdata/racks.json").Faults
 		for index, expectedCount := range []int{3, 3, 2} {

@@ -14,6 +14,7 @@ import (
 var (
 	ErrWrongValue    = errors.New("value that no write produced")
 	ErrStaleRow      = errors.New("stale row")
+	ErrExpiredRow    = errors.New("expired row")
 	ErrPartialRow    = errors.New("partial row")
 	ErrMissingRow    = errors.New("missing row")
 	ErrUnexpectedRow = errors.New("unexpected row")
@@ -27,6 +28,8 @@ type Checker struct {
 	oracle    *Oracle
 	startedAt time.Duration
 	selected  Columns
+	// expiredCount readings of each meter had expired when the read started.
+	expiredCount int
 
 	// The row being checked: its value in each column, nil where absent.
 	cells  [][]byte
@@ -45,6 +48,7 @@ func (o *Oracle) NewChecker() *Checker {
 // BeginRead starts a read of the selected columns. Call it before sending.
 func (c *Checker) BeginRead(selected Columns) {
 	c.startedAt, c.selected = c.oracle.GetTime(), selected
+	c.expiredCount = c.oracle.countExpiredReadings(c.startedAt - expiryTolerance)
 }
 
 // CheckRow checks a row that the store returned.
@@ -61,7 +65,7 @@ func (c *Checker) CheckRow(row dataset.Row, cells []driver.Cell) error {
 // isUnchangedRow recognizes the common case in one pass: a complete, correct
 // first version of a row that has no other.
 func (c *Checker) isUnchangedRow(row dataset.Row, cells []driver.Cell) bool {
-	if int(c.selected.Count) != len(cells) || !c.oracle.dataset.IsFirstVersion(row, cells) {
+	if int(c.selected.Count) != len(cells) || c.hasExpired(row) || !c.oracle.dataset.IsFirstVersion(row, cells) {
 		return false
 	}
 	if !c.oracle.partition.Contains(row.Meter) {
@@ -115,16 +119,21 @@ func (c *Checker) checkOwnRow(row dataset.Row, cellCount int) error {
 	m := c.oracle.lockMeter(row.Meter)
 	defer m.mutex.Unlock()
 	initial := version{startedAt: beforeRun, acknowledgedAt: beforeRun}
-	if m.isImplicit(row.Reading) {
+	if m.isImplicit(row.Reading) && !c.hasExpired(row) {
 		initial.columns.Count = int32(len(c.cells))
 	}
 	start, end := m.findVersions(row.Reading)
 	if c.explainRow(&initial, m.versions[start:end]) {
 		return nil
 	}
+	if initial.columns.Count = 0; c.mayHaveExpired(row) && c.explainRow(&initial, m.versions[start:end]) {
+		return nil
+	}
 	switch {
 	case cellCount == 0:
 		return ErrMissingRow
+	case c.hasExpiredCell(row):
+		return ErrExpiredRow
 	case row.Reading != dataset.Status && row.Reading >= int(m.appendedCount):
 		return ErrUnexpectedRow
 	default:

@@ -48,7 +48,7 @@ func newForeignRules(w *workload.Workload) foreignRules {
 // checkForeignRow checks content and atomicity, but not freshness.
 func (c *Checker) checkForeignRow(row dataset.Row, cellCount int) error {
 	rules := c.oracle.foreign.reading
-	isPermanent := row.Reading < c.oracle.foreign.permanentCount
+	isPermanent := row.Reading < c.oracle.foreign.permanentCount && !c.mayHaveExpired(row)
 	if row.Reading == dataset.Status {
 		rules, isPermanent = c.oracle.foreign.status, true
 	}
@@ -62,6 +62,8 @@ func (c *Checker) checkForeignRow(row dataset.Row, cellCount int) error {
 	switch {
 	case !isValid || highest > 0 && !rules.isRewritten:
 		return ErrWrongValue
+	case c.hasExpiredCell(row):
+		return ErrExpiredRow
 	case cellCount < int(c.selected.Count) && (isPermanent || !rules.hasPartialWrites):
 		return ErrPartialRow
 	case lowest != highest && !rules.hasPartialWrites:

@@ -15,6 +15,7 @@ const (
 	GetLatest   OperationType = "get_latest"
 	MultiGet    OperationType = "multi_get"
 	Scan        OperationType = "scan"
+	ScanMeters  OperationType = "scan_meters"
 	Append      OperationType = "append"
 	PutStatus   OperationType = "put_status"
 	Overwrite   OperationType = "overwrite"
@@ -29,7 +30,7 @@ func (t OperationType) IsSingleRowRead() bool {
 
 // IsWrite reports whether the type changes the table.
 func (t OperationType) IsWrite() bool {
-	return !t.IsSingleRowRead() && t != MultiGet && t != Scan
+	return !t.IsSingleRowRead() && t != MultiGet && t != Scan && t != ScanMeters
 }
 
 // Distribution names a probability distribution over meters or readings.
@@ -43,8 +44,8 @@ const (
 	Server  Distribution = "server"
 )
 
-// Operation is one stream of traffic. After Parse, Name, Rows and Columns are
-// always set.
+// Operation is one stream of traffic. After Parse, Name, Rows, MeterCount and
+// Columns are always set.
 type Operation struct {
 	Name                 string        `json:"name"`
 	Type                 OperationType `json:"type"`
@@ -55,6 +56,7 @@ type Operation struct {
 	AbsentFraction       float64       `json:"absent_fraction"`
 	Columns              int           `json:"columns"`
 	Rows                 *Rows         `json:"rows"`
+	MeterCount           int           `json:"meter_count"`
 	Reverse              bool          `json:"reverse"`
 	RowDelayMicroseconds float64       `json:"row_delay_microseconds"`
 	// IsEcho replaces each request by an echo of its size; see Workload.AddEchoes.
@@ -66,8 +68,11 @@ func (o *Operation) IsSingleRowRead() bool { return o.Type.IsSingleRowRead() && 
 
 // IsSingleRowWrite reports whether each request of the operation changes one row.
 func (o *Operation) IsSingleRowWrite() bool {
-	return o.Type.IsWrite() && o.Type != DeleteRange && o.Rows.Max == 1
+	return o.Type.IsWrite() && o.Type != DeleteRange && o.Rows.Max == 1 && o.MeterCount == 1
 }
+
+// GetMeanRowCount returns the mean number of rows that a request addresses.
+func (o *Operation) GetMeanRowCount() float64 { return o.Rows.GetMean() * float64(o.MeterCount) }
 
 // Burst multiplies the rate at the start of each period.
 type Burst struct {
@@ -91,7 +96,7 @@ type Age struct {
 	Exponent     float64      `json:"exponent"`
 }
 
-// Rows bounds the log-uniform row count of a request, inclusively.
+// Rows bounds the log-uniform row count of a request or of each of its meters, inclusively.
 type Rows struct {
 	Min int `json:"min"`
 	Max int `json:"max"`

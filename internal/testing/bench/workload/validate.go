@@ -8,14 +8,17 @@ import (
 
 // Limits of the format.
 const (
-	maxMeterCount     = 2_000_000_000
-	maxHistorySeconds = 4_000_000_000 // keeps reading times within ten digits
-	maxRowBytes       = 16 << 20
-	maxRowCount       = 100_000_000
-	maxSeconds        = 24 * 60 * 60
-	maxRate           = 1e9
-	maxExponent       = 10
-	minPeriodSeconds  = 0.001
+	maxMeterCount      = 2_000_000_000
+	maxHistorySeconds  = 4_000_000_000 // keeps reading times within ten digits
+	maxRowBytes        = 16 << 20
+	maxRowCount        = 100_000_000
+	maxSeconds         = 24 * 60 * 60
+	minTTLSeconds      = 7 * maxSeconds // keeps the writes of a benchmark from expiring in it
+	maxTTLSeconds      = 1_000_000_000  // keeps live timestamps after 1970
+	minIntervalsPerTTL = 8              // keeps the preloaded status rows from expiring
+	maxRate            = 1e9
+	maxExponent        = 10
+	minPeriodSeconds   = 0.001
 )
 
 // validator collects one error per invalid field.
@@ -50,7 +53,15 @@ func (w *Workload) validateFields() error {
 	requireBetween(&v, "data.interval_seconds", w.Data.IntervalSeconds, 1, maxSeconds*31)
 	requireBetween(&v, "data.readings_per_meter", w.Data.ReadingsPerMeter, 0, min(maxRowCount, maxHistorySeconds/max(1, w.Data.IntervalSeconds)))
 	requireBetween(&v, "data.columns", w.Data.Columns, 1, 1_000_000)
-	requireBetween(&v, "data.value_bytes", w.Data.ValueBytes, 1, maxRowBytes/max(1, w.Data.Columns))
+	requireOneOf(&v, "data.value_format", w.Data.ValueFormat, Binary, Decimal)
+	if w.Data.ValueFormat == Decimal {
+		v.requireValid(w.Data.ValueBytes == 0, "data.value_bytes", w.Data.ValueBytes, "only with value_format binary")
+	} else {
+		requireBetween(&v, "data.value_bytes", w.Data.ValueBytes, 1, maxRowBytes/max(1, w.Data.Columns))
+	}
+	if w.Data.TTLSeconds != 0 {
+		requireBetween(&v, "data.ttl_seconds", w.Data.TTLSeconds, max(minTTLSeconds, minIntervalsPerTTL*w.Data.IntervalSeconds), maxTTLSeconds)
+	}
 	requireBetween(&v, "clients", w.Clients, 1, 1_000_000)
 	requireBetween(&v, "warmup_seconds", w.WarmupSeconds, 0, maxSeconds)
 	requireBetween(&v, "duration_seconds", w.DurationSeconds, minPeriodSeconds, maxSeconds)
@@ -77,7 +88,7 @@ func (w *Workload) validateFields() error {
 
 func (w *Workload) validateOperation(v *validator, index int) {
 	o := &w.Operations[index]
-	requireOneOf(v, "type", o.Type, Get, GetStatus, GetLatest, MultiGet, Scan, Append, PutStatus, Overwrite, DeleteRow, DeleteRange)
+	requireOneOf(v, "type", o.Type, Get, GetStatus, GetLatest, MultiGet, Scan, ScanMeters, Append, PutStatus, Overwrite, DeleteRow, DeleteRange)
 	isDuplicate := slices.ContainsFunc(w.Operations[:index], func(other Operation) bool { return other.Name == o.Name })
 	v.requireValid(!isDuplicate, "name", o.Name, "a name that no other operation has")
 	requireBetween(v, "rate", o.Rate, 0, maxRate)
@@ -85,6 +96,7 @@ func (w *Workload) validateOperation(v *validator, index int) {
 	requireBetween(v, "columns", o.Columns, 1, w.Data.Columns)
 	requireBetween(v, "rows.min", o.Rows.Min, 1, maxRowCount)
 	requireBetween(v, "rows.max", o.Rows.Max, o.Rows.Min, maxRowCount)
+	requireBetween(v, "meter_count", o.MeterCount, 1, min(w.Data.Meters, maxRowCount/max(1, o.Rows.Max)))
 	requireBetween(v, "row_delay_microseconds", o.RowDelayMicroseconds, 0, 10e6)
 	if burst := o.Burst; burst != nil {
 		requireBetween(v, "burst.period_seconds", burst.PeriodSeconds, minPeriodSeconds, maxSeconds)
@@ -96,7 +108,8 @@ func (w *Workload) validateOperation(v *validator, index int) {
 	requireType := func(isSet bool, field string, value any, types ...OperationType) {
 		v.requireValid(!isSet || slices.Contains(types, o.Type), field, value, fmt.Sprintf("only with type %q", types))
 	}
-	requireType(o.Rows.Max > 1, "rows.max", o.Rows.Max, Scan, MultiGet, DeleteRange, Append)
+	requireType(o.Rows.Max > 1, "rows.max", o.Rows.Max, Scan, ScanMeters, MultiGet, DeleteRange, Append)
+	requireType(o.MeterCount > 1, "meter_count", o.MeterCount, ScanMeters, Append)
 	requireType(o.AbsentFraction > 0, "absent_fraction", o.AbsentFraction, Get, GetStatus, GetLatest, MultiGet)
 	requireType(o.Reverse, "reverse", o.Reverse, Scan)
 	requireType(o.RowDelayMicroseconds > 0, "row_delay_microseconds", o.RowDelayMicroseconds, Scan)

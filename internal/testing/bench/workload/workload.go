@@ -51,12 +51,24 @@ type Cluster struct {
 
 // Data describes the preloaded history.
 type Data struct {
-	Meters           int `json:"meters"`
-	ReadingsPerMeter int `json:"readings_per_meter"`
-	IntervalSeconds  int `json:"interval_seconds"`
-	Columns          int `json:"columns"`
-	ValueBytes       int `json:"value_bytes"`
+	Meters           int         `json:"meters"`
+	ReadingsPerMeter int         `json:"readings_per_meter"`
+	IntervalSeconds  int         `json:"interval_seconds"`
+	Columns          int         `json:"columns"`
+	ValueBytes       int         `json:"value_bytes"`
+	ValueFormat      ValueFormat `json:"value_format"`
+	// TTLSeconds is zero if no cell expires.
+	TTLSeconds int `json:"ttl_seconds"`
 }
+
+// ValueFormat names the encoding of cell values.
+type ValueFormat string
+
+// The value formats.
+const (
+	Binary  ValueFormat = "binary"
+	Decimal ValueFormat = "decimal"
+)
 
 // Backlog describes the unmerged files of the most read regions.
 type Backlog struct {
@@ -108,6 +120,9 @@ func (w *Workload) applyDefaults() {
 	if w.Cluster.Coordinators == 0 {
 		w.Cluster.Coordinators = 3
 	}
+	if w.Data.ValueFormat == "" {
+		w.Data.ValueFormat = Binary
+	}
 	for index := range w.Operations {
 		operation := &w.Operations[index]
 		if operation.Name == "" {
@@ -115,6 +130,9 @@ func (w *Workload) applyDefaults() {
 		}
 		if operation.Rows == nil {
 			operation.Rows = &Rows{Min: 1, Max: 1}
+		}
+		if operation.MeterCount == 0 {
+			operation.MeterCount = 1
 		}
 		if operation.Columns == 0 {
 			operation.Columns = w.Data.Columns

@@ -31,7 +31,7 @@ func TestParseAppliesDefaults(t *testing.T) {
 	w, err := Parse([]byte(validWorkload))
 	require.NoError(t, err)
 	require.Equal(t, Operation{
-		Name: "get", Type: Get, Rate: 100, Columns: 8, Rows: &Rows{1, 1},
+		Name: "get", Type: Get, Rate: 100, Columns: 8, Rows: &Rows{1, 1}, MeterCount: 1,
 		Meters: Meters{Distribution: Uniform}, Age: Age{Distribution: Uniform},
 	}, w.Operations[0])
 	require.Equal(t, Fault{AtSeconds: 5, Action: Kill, Target: Random, Count: 1}, w.Faults[0])
@@ -52,6 +52,11 @@ func TestParseErrorNamesField(t *testing.T) {
 		{`"rate": 100`, `"rate": 1, "age": {"distribution": "server"}`, "operations[0].age.distribution"},
 		{`"rate": 100`, `"rate": 1, "burst": {"period_seconds": 1, "duration_seconds": 2, "factor": 3}`, "operations[0].burst.duration_seconds=2"},
 		{`"rate": 100}`, `"rate": 1}, {"type": "get", "rate": 1}`, "operations[1].name=get"},
+		{`"rate": 100`, `"rate": 1, "meter_count": 2`, "operations[0].meter_count=2, expected only with type"},
+		{`"get"`, `"append", "meter_count": 101`, "operations[0].meter_count=101"},
+		{`"value_bytes": 8`, `"value_bytes": 8, "value_format": "text"`, `data.value_format="text"`},
+		{`"value_bytes": 8`, `"value_bytes": 8, "value_format": "decimal"`, "data.value_bytes=8"},
+		{`"value_bytes": 8`, `"value_bytes": 8, "ttl_seconds": 3600`, "data.ttl_seconds=3600"},
 		{`"regions": 4`, `"regions": 101`, "cluster.regions=101"},
 		{`"clients": 2,`, ``, "clients=0"},
 		{`"at_seconds": 5`, `"at_seconds": 10`, "faults[0].at_seconds=10"},
