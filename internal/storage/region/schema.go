@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,7 +22,8 @@ const maxSchemaCompactionCount, maxSchemaChangeCount = 2, 8
 //
 // If a family is dropped or its limits change, the existing files are from then
 // on merged as a group under the previous limits, until a compaction has
-// rewritten them. So a raised limit or a recreated family restores no cell.
+// rewritten them. So a raised limit or a recreated family restores no cell. Under lower TTLs,
+// several windows instead stay separate, and are rewritten one at a time.
 func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	previous := r.GetManifest().Schema
 	if schema.Version <= previous.Version {
@@ -57,7 +59,14 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	}
 	return r.commitChange(ctx, manifestUpdate{job: write, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
 		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.ClusterTime), now.ExpiryLimit
-		if len(manifest.Files) > 0 && !isExtension(manifest.Schema, schema) {
+		switch {
+		case len(manifest.Files) == 0 || isExtension(manifest.Schema, schema):
+		// The group becomes one file, and a full disk's reserve has room only for one window.
+		case len(r.engine.config.Policy.ListWindows(manifest)) > 1 && lowersOnlyTTLs(manifest.Schema, schema) && !regionclock.IsInFuture(getFlushedExpiryTime(manifest), now.ClusterTime):
+			for _, reference := range manifest.Files {
+				reference.ExpiryTimestamp = 1 // Each is overdue.
+			}
+		default:
 			manifest.SchemaChange = &pb.SchemaChange{PreviousSchema: manifest.Schema, Timestamp: getFlushedExpiryTime(manifest)}
 			for _, reference := range manifest.Files {
 				reference.PrecedesSchemaChange = true
@@ -105,4 +114,15 @@ func isExtension(previous, next *pb.Schema) bool {
 		}
 	}
 	return true
+}
+
+// lowersOnlyTTLs reports whether next hides every cell that previous does, and any other by its timestamp alone.
+func lowersOnlyTTLs(previous, next *pb.Schema) bool {
+	lowered := proto.CloneOf(previous)
+	for _, family := range lowered.Families {
+		if ttl := next.FindFamily([]byte(family.Name)).GetTtlMicroseconds(); ttl > 0 && family.MinVersions == 0 {
+			family.TtlMicroseconds = min(cmp.Or(family.TtlMicroseconds, ttl), ttl)
+		}
+	}
+	return isExtension(lowered, next)
 }

@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -54,6 +56,10 @@ type seriesComparison struct {
 	wideKeys   []string
 	// deletedCells has the cells that a deletion has removed, unless they were written again.
 	deletedCells map[cellIdentity]bool
+	// snapshot is nil, or an earlier manifest of the region with snapshotKeys, which then had snapshotRows.
+	snapshot     *pb.Manifest
+	snapshotKeys row.Range
+	snapshotRows []model.Row
 }
 
 type seriesColumn struct {
@@ -102,7 +108,8 @@ func runSeriesComparison(t *testing.T, seed uint64) {
 		{2, func() { require.NoError(t, c.drawRegion().BeginPurge(t.Context())) }},
 		{2, func() { require.NoError(t, c.drawRegion().Compact(t.Context())) }},
 		{4, func() { require.NoError(t, c.drawRegion().CompactNewerFiles(t.Context(), c.IntN(4), 1+c.IntN(3))) }},
-		{1, c.splitSeries}, {1, c.coalesceRegions}, {1, c.restartSeries}, {drawElement(random, 0, 0, 1), c.changeSeriesSchema},
+		{1, c.splitSeries}, {1, c.coalesceRegions}, {1, c.restartSeries}, {drawElement(random, 0, 1, 3), c.changeSeriesSchema},
+		{drawElement(random, 0, 5), c.restoreSeries},
 	} {
 		steps = append(steps, slices.Repeat([]func(){step.run}, step.weight)...)
 	}
@@ -314,6 +321,36 @@ func (c *seriesComparison) deleteReadings() {
 	c.executeRequest(&request{id: newRequestID(c.now, c.Uint64()), keys: keys})
 }
 
+// restoreSeries takes a snapshot, or else restores a range of it.
+func (c *seriesComparison) restoreSeries() {
+	keys := drawElement(c.Rand, c.drawSeriesRange(), c.drawSeriesRange(), c.snapshotKeys)
+	if c.snapshot == nil {
+		c.flushSeries()
+		source := c.getRegion(keys.Start)
+		c.snapshot, c.snapshotKeys = source.GetManifest(), row.Range{Start: source.Route.StartKey, End: source.Route.EndKey}
+		c.snapshotRows = c.model.Scan(c.snapshotKeys, &row.Selection{})
+		return
+	}
+	keys = keys.Intersect(c.snapshotKeys)
+	target := c.getRegion(keys.Start)
+	if keys = keys.Intersect(row.Range{End: target.Route.EndKey}); keys.IsEmpty() {
+		return
+	}
+	_, err := target.RestoreRangeOnce(c.t.Context(), c.Uint64()|1, newRequestID(c.now, c.Uint64()), keys, c.snapshot, change.DeletionCheck{}, nil)
+	require.NoError(c.t, err)
+	finishTracking := c.trackDeletion(keys)
+	c.model.DeleteRange(keys)
+	finishTracking()
+	for _, restored := range c.snapshotRows {
+		for _, cell := range restored.Cells {
+			if keys.Contains([]byte(restored.Key)) {
+				c.applyToSeriesModel(restored.Key, []row.Operation{{Kind: row.SetCell, Family: cell.Family, Qualifier: cell.Qualifier, Timestamp: cell.Timestamp, Value: cell.Value}})
+			}
+		}
+	}
+	c.snapshot = drawElement(c.Rand, c.snapshot, nil)
+}
+
 func (c *seriesComparison) flushSeries() {
 	for _, flushed := range c.regions {
 		require.NoError(c.t, flushed.Flush(c.t.Context()))
@@ -331,6 +368,7 @@ func (c *seriesComparison) splitSeries() {
 
 func (c *seriesComparison) restartSeries() {
 	synctest.Wait()
+	c.snapshot = nil
 	c.fixture.CollectGarbage()
 	c.fixture.Crash(0)
 	c.fixture.Engine.SetCompactionPaused(true)
@@ -342,7 +380,11 @@ func (c *seriesComparison) restartSeries() {
 }
 
 func (c *seriesComparison) changeSeriesSchema() {
-	c.schema = c.drawSeriesSchema(c.schema.Version + 1)
+	lowered := proto.CloneOf(c.schema)
+	lowered.Version++
+	family := drawElement(c.Rand, lowered.Families...)
+	family.TtlMicroseconds = cmp.Or(family.TtlMicroseconds/seriesStepTime*3/4, 60)*seriesStepTime + second/2
+	c.schema, c.snapshot = drawElement(c.Rand, lowered, c.drawSeriesSchema(lowered.Version)), nil
 	c.model.SetSchema(c.schema)
 	for _, changed := range c.regions {
 		require.NoError(c.t, changed.SetSchema(c.t.Context(), c.schema))

@@ -350,3 +350,23 @@ func TestPurgeRemovesOneRowAmongCopiedBlocks(t *testing.T) {
 		})
 	}
 }
+
+func TestLoweredTTLRewritesOneWindowAtATime(t *testing.T) {
+	const windowCount, keptCount = 10, 6
+	for _, isRaisedAtOnce := range []bool{false, true} {
+		runWithRegion(t, windowConfig, &pb.Family{}, func(h *harness) {
+			h.writeWindows(windowCount)
+			require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{TtlMicroseconds: keptCount*windowDuration.Microseconds() - day})))
+			if isRaisedAtOnce {
+				require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(3, &pb.Family{TtlMicroseconds: 2 * windowCount * windowDuration.Microseconds()})))
+			}
+			require.Len(h.t, listKeys(h.t, h.region), keptCount*windowRowCount)
+			h.runScheduler(time.Second)
+			require.Len(h.t, listKeys(h.t, h.region), keptCount*windowRowCount)
+			require.InEpsilon(h.t, keptCount*windowBytes, h.getFileBytes(), 0.05)
+			if !isRaisedAtOnce {
+				require.Equal(h.t, keptCount, h.getFileCount())
+			}
+		})
+	}
+}

@@ -4,6 +4,16 @@ func init() { mutants = append(mutants, windowMutants...) }
 
 var windowMutants = []mutant{
 	{
+		"windows: a lower TTL makes every file overdue",
+		"storage/region/schema.go", "reference.ExpiryTimestamp = 1", "_ = reference",
+		"storage/region", "LoweredTTLRewrites",
+	},
+	{
+		"windows: a higher TTL merges the files under the previous one",
+		"storage/region/schema.go", "min(cmp.Or(family.TtlMicroseconds, ttl), ttl)", "cmp.Or(ttl, ttl+1)",
+		"storage/region", "LoweredTTLRewrites",
+	},
+	{
 		"windows: a tier stays within one window",
 		"storage/compaction/policy.go", "plan.Inputs = selectWithinWindows(manifest, windows,", "plan.Inputs = selectWithinWindows(manifest, []Interval{SelectAllFiles(manifest)},",
 		"storage/region", "AppendsRewriteNoClosedWindow",
