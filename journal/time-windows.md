@@ -58,6 +58,16 @@ A purge skips a file that no deletion touches, after reading it. A longer deadli
 
 I had expected gets to suffer, but forward scans did. A file's summary of key suffixes gave no bound when all of them preceded the scan's start, so every older file was opened. It now gives the next prefix.
 
+## Seven years on real servers
+
+`bench` ingests a long history one window at a time, with every status row in each closed window. The cells are dated back from the start of the load, because the times in the keys would reach the future. One run of a sixteenth of `seven-years.json` had 383 million rows in 4 regions, on four servers of 256 MiB and six shared cores:
+
+| Files per region | Bytes a row | Rows loaded a second | Peak resident | Wrong replies |
+| --- | --- | --- | --- | --- |
+| 88 | 1.27 | 2.6 million | 250 MiB | 0 |
+
+The median get took 0.47 ms, but that of a status row 1.12 ms, and their p99 were 6 and 21 ms. Reads merged 9.2 sources on average, which fits a tenth of them merging all 88 files. So a row that is overwritten in every window seems to cost one lookup per window. That was not profiled.
+
 ## The scheduler
 
 It planned every region at each tick, after each compaction and for each report, and sorted all of them after each flush. Now each kind of job has a priority queue, and an event plans its own region. Triggers that depend on time cause no event. Computing when each falls due would repeat every rule, so a twentieth of the regions is planned again at each tick, and such a trigger may be 10 s late.
