@@ -1,6 +1,6 @@
 # What a request costs on a dense server
 
-**Decision.** The engine's share of the heap has huge pages, which are populated ahead of its growth. A takeover promotes all standbys at once, and wakes a held request only for its own region. Each connection keeps its goroutine, and the log its interval of 2 ms. **[The results](#results) have a shorter tail, but miss every target, and show no saving of the servers' CPU in the full workload.**
+**Decision.** The engine's share of the heap has huge pages, which are populated ahead of its growth. A takeover promotes all standbys at once, and wakes a held request only for its own region. Each connection kept its goroutine [until 0.6.0](event-loops.md), and the log its interval of 2 ms. **[The results](#results) have a shorter tail, but miss every target, and show no saving of the servers' CPU in the full workload.**
 
 ## Problem
 

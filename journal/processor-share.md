@@ -1,6 +1,6 @@
 # How many processors a node uses
 
-**Decision.** Each node fits `GOMAXPROCS` to its load and its scheduling delay. A server has at least two processors, and eight during a [takeover](cold-failover.md) or a burst of bulk work. A coordinator has [at least four](recovery-order.md#changes-and-why-each-is-safe). The sections below had other minimums.
+**Decision.** Each node fits `GOMAXPROCS` to its load and its scheduling delay. A server has at least [four processors](event-loops.md), and eight during a [takeover](cold-failover.md) or a burst of bulk work. A coordinator has [at least four](recovery-order.md#changes-and-why-each-is-safe). The sections below had other minimums.
 
 ## Problem
 

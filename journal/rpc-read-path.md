@@ -1,6 +1,6 @@
 # The cost of one unbatched request
 
-**Decision.** Each connection has one goroutine, which reads once per request with a raw system call. Epoll loops saved too little and were removed.
+**Decision.** Each connection has one goroutine, which reads once per request with a raw system call. Epoll loops saved too little and were removed. Since 0.6.0 the client port has [an event loop](event-loops.md) on Linux.
 
 ## Problem
 

@@ -8,6 +8,7 @@
 //   - Sending and replying never wait for the peer. Queues are bounded.
 //   - On a fair server, a connection's backlog delays other goroutines by a few
 //     quanta of about 30 requests, however many connections have one.
+//   - A reader leaves its transport.LoopWorker before it waits, or reads a second time.
 //   - A frame's length is checked before memory is allocated for it. A server also
 //     reserves that memory, and closes a connection that stalls inside a frame.
 package rpc
