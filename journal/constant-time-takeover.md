@@ -35,7 +35,7 @@ A trace of `national-slice.json` at 55% of its rates, with 25f55e42, had the sam
 | A client copies its map of tables once for each poll. | 8861be45 | See the table below. |
 | A server adds opened regions to its index in batches, and reads a short end of the log once for all of them. | 8861be45, 25f55e42 | With the next row, 15.2 s became 7.6 at 8,000 regions. |
 | The plan overlaps the seals, and the final log commits with the routes. | 25f55e42 | On six busy cores, the last region opened after 51 to 74 ms, against 71 to 78 (three runs each). |
-| The watch | 1ba8b669 | In the same runs, the last client had its routes after 79, 81 and 144 ms, against 111 to 179. In simulated time, a read after the failover takes under 5 ms instead of 25 to 35. |
+| The watch | 1ba8b669 | In the same runs, the last client had its routes after 79, 81 and 144 ms, against 111 to 179. In simulated time, a read after the failover takes under 5 ms, where the test allowed 35. |
 | Every reassignment is announced, and three of its transactions run at a time. | 3d4db47d | 7.6 s became 2.4. Reads of manifests and 20 concurrent transactions had exceeded etcd's timeout of 2 s, and were repeated. |
 | The activation | 885d1dd3 | 2.4 s became 0.62. At 133 regions, see below. |
 | A seal raises the server's processor count, which the announcement did before. | 25f55e42 | Not measured. |
@@ -96,4 +96,4 @@ The mutants of these rules begin with `takeover`. The simulation runs the same c
 
 ## What remains
 
-The chain is now a read of the log's state, the seal, the read and the synced copy of the tail, one synced transaction, the catalog's delivery, and the resend. A client then spends about 75 µs on the reply, so a generator with 133 clients on one thread adds up to 10 ms. In the next 250 ms, each client renews its poll and its watch.
+A silent machine was not timed with these changes. The chain is now a read of the log's state, the seal, the read and the synced copy of the tail, one synced transaction, the catalog's delivery, and the resend. A client then spends about 75 µs on the reply, so a generator with 133 clients on one thread adds up to 10 ms. In the next 250 ms, each client renews its poll and its watch.
