@@ -77,7 +77,7 @@ I first meant to keep the simpler design, because the promotion, which that tran
 | A successor has promoted on a log state that was never stored. | Only a route with the announced move id proves that state. Otherwise the successor reads the manifest and the log's end, and keeps the region only if both match. |
 | A successor is cut off. | Only those that have answered in this recovery are named. |
 
-The mutants of these rules begin with `takeover`. The simulation runs the same code at cluster version 4.
+The mutants of these rules begin with `takeover`. The simulation runs the same code at cluster version 4. Of 1,056 seeds from 108000 and 109000 on, at 60cc4707, 108279 and 108310 failed. In both, a flush waited 30 s for a full disk before any takeover, as in [H104](bug-H104-full-rack-refuses-writes.md).
 
 ## Not built
 
@@ -96,4 +96,6 @@ The mutants of these rules begin with `takeover`. The simulation runs the same c
 
 ## What remains
 
-A silent machine was not timed with these changes. The chain is now a read of the log's state, the seal, the read and the synced copy of the tail, one synced transaction, the catalog's delivery, and the resend. A client then spends about 75 µs on the reply, so a generator with 133 clients on one thread adds up to 10 ms. In the next 250 ms, each client renews its poll and its watch.
+A paused server had a longest read of 115 and 116 ms, against 135 and 165 before, on six busy cores at 15% of the rates of `kobalt-tenth.json`. The target is 100.
+
+The chain is now a read of the log's state, the seal, the read and the synced copy of the tail, one synced transaction, the catalog's delivery, and the resend. A client then spends about 75 µs on the reply, so a generator with 133 clients on one thread adds up to 10 ms. In the next 250 ms, each client renews its poll and its watch.

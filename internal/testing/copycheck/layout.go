@@ -19,13 +19,14 @@ const copyCount = 3
 
 // layout holds the metastore's records at one revision, by id.
 type layout struct {
-	servers   map[uint64]*pb.Server
-	tables    map[uint64]*pb.Table
-	routes    map[uint64]*pb.Route
-	manifests map[uint64]*pb.Manifest
-	snapshots map[uint64]*pb.Snapshot
-	parts     map[uint64]*pb.SnapshotPart
-	logs      map[uint64]*pb.LogState
+	servers     map[uint64]*pb.Server
+	tables      map[uint64]*pb.Table
+	routes      map[uint64]*pb.Route
+	manifests   map[uint64]*pb.Manifest
+	activations map[uint64]*pb.Activation
+	snapshots   map[uint64]*pb.Snapshot
+	parts       map[uint64]*pb.SnapshotPart
+	logs        map[uint64]*pb.LogState
 }
 
 func loadLayout(ctx context.Context, kv metastore.KV) (*layout, error) {
@@ -38,7 +39,7 @@ func loadLayout(ctx context.Context, kv metastore.KV) (*layout, error) {
 		decodeRecords(entries, "server/", &l.servers), decodeRecords(entries, "table/", &l.tables),
 		decodeRecords(entries, "route/", &l.routes), decodeRecords(entries, "manifest/", &l.manifests),
 		decodeRecords(entries, "snapshot/", &l.snapshots), decodeRecords(entries, "snapshot-part/", &l.parts),
-		decodeRecords(entries, "log/", &l.logs))
+		decodeRecords(entries, "log/", &l.logs), decodeRecords(entries, "activation/", &l.activations))
 }
 
 func decodeRecords[Record any](entries []*metastore.Entry, prefix string, records *map[uint64]*Record) (err error) {
@@ -81,6 +82,14 @@ func (l *layout) listDefects(disks map[uint64]*diskContents) (defects []defect) 
 			checkFiles(fmt.Sprintf("region %d of table %s", id, table.Name), manifest)
 			for _, log := range manifest.Logs {
 				neededLogs[log.Incarnation] = l.logs[log.Incarnation]
+			}
+		}
+	}
+	// A manifest lacks the log of a successor until that has stored the route.
+	for _, activation := range l.activations {
+		for _, entry := range activation.Entries {
+			if route := l.routes[entry.RegionId]; route.GetEpoch() < entry.Epoch && l.tables[route.GetTableId()].GetState() == pb.Table_STATE_READY {
+				neededLogs[entry.Incarnation] = l.logs[entry.Incarnation]
 			}
 		}
 	}
