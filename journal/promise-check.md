@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-040) found no wrong answer or lost write.
+**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-060) found no lost write, and two wrong restores, which are fixed.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](fault-catalogue.md#the-tests-of-each-promise), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -443,6 +443,39 @@ Of two `replicate` processes that both waited through an outage, the one that wa
 ### Not covered
 
 The Bigtable API under faults; S3; wrong clocks, TTLs and changes of families; full disks; peak load and large data; a power loss of a mixed cluster or of a second site. The faults are timed at random, so it is unknown how many hit a move's commit.
+
+## The check of 0.6.0
+
+A model reviewer who wrote none of the code checked P1 to P5, the outcomes of failed writes, resends, feeds and restores. The recorders ran on e0859bc3, 9a99af03 and c7633422. Only their flags were adapted: none may repeat, and hosts on one kernel need `--machine-id`. No recorder found a violation.
+
+| Recorder | Runs | Counts |
+| --- | --- | --- |
+| Every kind of request, under overlapping faults | 4 | 3,815,281 checked operations; longest outage 2.5 s |
+| The same between 0.5.0 and 0.6.0, with rollbacks and the finalization; one run with the client of 0.5.0 | 5 | 1,646,521 checked operations; longest outage 1.8 s |
+| Counters under groups of faults | 3 | 125,203 writes, 157 faults |
+| Scans over TLS between network namespaces | 2 | 23,738 scans, 25 faults |
+| Google's Go client under faults of gateway and servers | 2 | 233,503 writes, 60 faults |
+| Power losses of all nodes | 2 | 24 losses; 131 tables and 15,069 rows |
+| Feeds and a second site; restores; administration; wrong clocks of a minority | 1 each | 108,011 events; 122 verified restores |
+| The simulation, seeds 114400 to 114560 | 161 | |
+| `TestCountersSurviveFaultsDuringTakeovers`, which aims its faults at the commits of activations | 246, and 12 with the race detector | 2,776 activations in the 246 |
+
+Two checkers were shown to fail: the first on a record with falsified stale reads, and the last when an activation omits the successor's log.
+
+### Findings
+
+All came from reading the code.
+
+- [W380](bug-W380-merge-lowers-frozen-clock.md) and [W381](bug-W381-outage-passes-expiry-bound.md): the fixes of B116 and B120 each let a restore revive an expired cell. Both were reproduced and are fixed.
+- The loop that reopens a region with undecided records ended if the region's publication took over 100 ms. 903b887e fixes that; no test reproduces it.
+- The checker of copies omitted a successor's log until its route was stored. c7633422 fixes that.
+- Refuted by a test: a restore to an instant that only servers without coordinators had passed twice. It is refused.
+
+Reading found no fault in the activation, the event loop, the deferred writes of a batch, the fixes of L125 and L270, or the boot ids. The tests that changed with the takeover and with the fixes of time and definitions are as strict as before, with two remarks. A test of polls bounds the requests of all clients together, with the same total. In the test of a start's earliest clock, the servers' clocks now agree with the expected one.
+
+### Not covered
+
+SQL; Python, Java and Node clients; S3; full or damaged disks; peak load and large data; real machines. The aimed takeover test has no etcd and no node of 0.5.0. The fixes of L125 and L270 were only read.
 
 ## Open points of a code review
 
