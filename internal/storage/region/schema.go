@@ -61,7 +61,7 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.ClusterTime), now.ExpiryLimit
 		switch {
 		case len(manifest.Files) == 0 || isExtension(manifest.Schema, schema):
-		// The group becomes one file, and a full disk's reserve has room only for one window.
+		// The group becomes one file, so it would free no byte of a full disk before all windows are rewritten.
 		case len(r.engine.config.Policy.ListWindows(manifest)) > 1 && lowersOnlyTTLs(manifest.Schema, schema) && !regionclock.IsInFuture(getFlushedExpiryTime(manifest), now.ClusterTime):
 			for _, reference := range manifest.Files {
 				reference.ExpiryTimestamp = 1 // Each is overdue.

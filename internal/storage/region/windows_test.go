@@ -370,3 +370,38 @@ func TestLoweredTTLRewritesOneWindowAtATime(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartBetweenWindowsOfALoweredTTLRestoresNoCell(t *testing.T) {
+	const windowCount, keptCount = 10, 6
+	for stepCount := range windowCount {
+		runWithRegion(t, windowConfig, &pb.Family{MaxVersions: 1}, func(h *harness) {
+			h.writeWindows(windowCount - 2)
+			overwrittenKey, deletedKey := formatReadingKey(0, windowCount-3), formatReadingKey(1, windowCount-3)
+			h.clock.AddDuration(windowDuration / 2)
+			h.applyOperations(overwrittenKey, setCell("q", "new"))
+			h.applyOperations(deletedKey, deleteRow())
+			h.clock.AddDuration(windowDuration / 2)
+			h.flushRegion()
+			h.writeWindows(1)
+			require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{MaxVersions: 1, TtlMicroseconds: keptCount*windowDuration.Microseconds() - day})))
+			require.Nil(h.t, h.region.GetManifest().SchemaChange)
+			expectedKeys := listKeys(h.t, h.region)
+			require.Len(h.t, expectedKeys, (keptCount-1)*windowRowCount-1)
+			checkCells := func() {
+				require.Equal(h.t, expectedKeys, listKeys(h.t, h.region), "stepCount=%d", stepCount)
+				require.Len(h.t, h.getCells(overwrittenKey), 2, "one version of each column")
+			}
+			for range stepCount {
+				require.NoError(h.t, h.region.RunDuePlan())
+				checkCells()
+			}
+			h.restartRegion()
+			checkCells()
+			require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(3, &pb.Family{MaxVersions: 5})))
+			checkCells()
+			h.restartRegion()
+			h.compactRegion()
+			checkCells()
+		})
+	}
+}
