@@ -12,7 +12,9 @@ Nothing read the free space. With all disks at zero, a deletion could not be log
 | --- | --- | --- |
 | What is the reserve? | A ballast file | Not built. It alone would survive another program filling the disk, but every copy of a data directory would carry it. |
 | | A share of the disk | 5% of a workstation's disk refuses writes with 50 GB free. |
-| | A fifth, at most 2 GiB plus a thousandth (chosen) | It must hold the unflushed logs and one region per owner. On a small disk each is therefore limited to 1/64 of it. |
+| | A fifth, at most 2 GiB plus a thousandth (until 0.5.0) | It must hold the unflushed logs and one region per owner. On a small disk each is therefore limited to 1/64 of it. With regions of 8 GiB, a full disk of 128 GiB refused a compaction after 1.4 of 2 GiB. |
+| | The same, with twice the largest region in place of 2 GiB (chosen) | Nothing changes up to 64 GiB, and a disk of 1 TB keeps 1.8%. Compactions get two thirds, which is one such region at a time. |
+| | Keep 2 GiB, and rewrite one window at a time | Not built. A change of `max_versions` must merge the versions of all windows under the previous limit. |
 | Who refuses? | An owner with a full disk | One full disk would stop its regions, although their files can go elsewhere. |
 | | An owner whose next replica set has a full disk (24ddb5f) | With one of four disks full, a briefly suspected peer would turn into a refusal. |
 | | Every owner, from the count of machines (3a8209b, chosen) | One value per server, and no state per region. |

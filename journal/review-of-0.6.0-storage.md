@@ -9,7 +9,7 @@ A model reviewer who wrote none of it read sorted file 4, the merge's runs, the 
 | With `--journal-dir`, one start without the data disks dropped the logs. | Fixed: [L360](bug-L360-journal-without-its-data-directory.md). |
 | What an ingestion deleted in a region without files was never purged. | Fixed: [B360](bug-B360-ingested-deletion-is-never-purged.md). |
 | A lower TTL merged all windows into one file of up to 8 GiB. A full disk of 1 TB has 2 GiB for compactions, so by calculation that remedy could not end. | Fixed: each window is rewritten by itself. |
-| `region compact`, `purge-deleted` and other changes of limits still need that room, and a region's purges wait for them. | Open. A reserve of 16 GiB would refuse writes on small installations. A split does not help, because its halves share the files. |
+| `region compact`, `purge-deleted` and other changes of limits still need that room, and a region's purges wait for them. | Fixed: the [reserve](full-disks.md) follows the largest region that the disk may have. A split does not help, because its halves share the files. |
 | The invariants build panicked at the first page with sections. | Fixed. No simulation seed had reached one. |
 | A restore does not compare a file's index with its blocks. Of 36,000 files with changed bytes and a recomputed checksum, 15,968 passed a check like the restore's, and 4,296 of those then missed a row or repeated a page. None panicked. | Open. It takes a forged checksum, and the fix is a lookup for each restored row. |
 | Over 84 windows, an aggregate's page allocates up to 7.6 MB that no budget is charged for, and an uncached scan of everything reads each byte 2.5 to 2.8 times. | Open. The scan limiter bounds the number of such pages. |

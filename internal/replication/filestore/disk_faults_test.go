@@ -61,3 +61,17 @@ func TestCompactionFitsADiskThatWasFilledWithoutAReserve(t *testing.T) {
 	}
 	require.ErrorContains(t, reserveChunk(pb.FilePurpose_FILE_PURPOSE_COMPACTION), "the disk is full", "half remains for the log")
 }
+
+func TestFullDiskAcceptsTheCompactionOfTheLargestRegion(t *testing.T) {
+	chunk := &pb.WriteChunkRequest{Purpose: pb.FilePurpose_FILE_PURPOSE_COMPACTION, Data: make([]byte, chunkBytes)}
+	for _, capacityBytes := range []int64{1 << 30, 64 << 30, 128 << 30, 512 << 30, 1e12, 4e12, 16e12} {
+		var monitor spaceMonitor
+		monitor.recordSample(vfs.Space{CapacityBytes: capacityBytes, FreeBytes: capacityBytes}, 0)
+		monitor.recordSample(vfs.Space{CapacityBytes: capacityBytes, FreeBytes: getReserveBytes(capacityBytes)}, 0)
+		require.EqualValues(t, pb.DiskState_DISK_STATE_FULL, monitor.state.Load())
+		for ; chunk.Offset < uint64(min(capacityBytes/64, 8<<30)); chunk.Offset += chunkBytes {
+			require.NoError(t, monitor.reserveChunk(chunk), "capacityBytes=%d, offset=%d", capacityBytes, chunk.Offset)
+		}
+		chunk.Offset = 0
+	}
+}

@@ -31,9 +31,12 @@ const (
 	minSpaceInterval, maxSpaceInterval = 50 * time.Millisecond, time.Second
 )
 
-// getReserveBytes returns a fifth of a small disk, and 6 GB of one with 4 TB.
+// getReserveBytes returns a fifth of a small disk, and 21 GB of one with 4 TB. A full compaction
+// writes a whole region before it frees any byte, so the reserve is twice the size at which
+// the coordinator splits one: 1/64 of the disk, counted here as 1 to 8 GiB.
 func getReserveBytes(capacityBytes int64) int64 {
-	return min(capacityBytes/5, 2<<30+capacityBytes/1000)
+	maxRegionBytes := min(max(capacityBytes/64, 1<<30), 8<<30)
+	return min(capacityBytes/5, 2*maxRegionBytes+capacityBytes/1000)
 }
 
 func classifySpace(space vfs.Space, previous pb.DiskState) pb.DiskState {
