@@ -183,6 +183,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [A review of the storage engine of 0.6.0](review-of-0.6.0-storage.md)
 - [The last comparison of 0.5.0 with 0.4.0](cost-of-0.5.0.md)
 - [Failing simulation seeds of 0.5.0](failing-seeds-of-0.5.0.md)
+- [Failing simulation seeds of 0.6.0](failing-seeds-of-0.6.0.md)
 - [Intermittent failures of the metastore's tests](intermittent-metastore-tests.md)
 - [The targets of release 0.4.0](targets-of-0.4.0.md)
 - [The measurements of release 0.3.0](figures-of-0.3.0.md)
