@@ -51,6 +51,10 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 	r.unanswered = listTailServers(r.state)
 	r.results = r.startInspections(ctx, r.unanswered, true)
 	for {
+		// A copy creates an inventory with only the copied range, which must not count as an answer to the seal.
+		for _, serverID := range r.unanswered {
+			delete(r.inventories, serverID)
+		}
 		if err := r.waitUntilDecided(); err != nil {
 			return nil, err
 		}

@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, recoveryMutants...) }
 
 var recoveryMutants = []mutant{
 	{
+		"a copy to a replica is no answer to its seal",
+		"replication/wal/tail.go", "for _, serverID := range r.unanswered {", "for _, serverID := range r.unanswered[:0] {",
+		"replication/wal", "CopyToAReplicaIsNoAnswer",
+	},
+	{
 		"a stale catalog refuses no load of routes",
 		"cluster/catalog/service.go", "if !isReady(table) || s.checkReadRight(ctx, table) != nil {", "if !isReady(table) {",
 		"cluster/catalog", "DoesNotRefuseAGrantedRight",
