@@ -2,7 +2,28 @@
 
 No limit, seed or checker was changed for these. [Those of 0.5.0](failing-seeds-of-0.5.0.md) show other known causes.
 
-- **110639**, at db37ffee: a merge waits 33 s for a link that is relayed. That is [H420](bug-H420-move-across-a-failed-link.md), whose cause 0.5.0 has too.
-- **108279 and 108310**, at 60cc4707: waits on a full disk, like [H104](bug-H104-full-rack-refuses-writes.md). They were not traced further.
-- **111230**, in an earlier sweep: H104.
-- **115515**, at db37ffee: an acknowledged write is lost. That is [L420](bug-L420-copy-counts-as-seal.md), and the seed passes at that commit with its fix.
+## Seeds at db37ffee
+
+Two of the seeds 115000 to 115999 fail.
+
+- **115515:** an acknowledged write is lost. That is [L420](bug-L420-copy-counts-as-seal.md), and the seed passes at that commit with its fix.
+- **115198 has no verdict.** The linearizability search exceeds the 16 GiB of a seed, whose binary has no garbage collection. In a temporary build that ended each search after 3 million steps, only `row00005` was not accepted. It has no valid order if writes with an unknown outcome apply within 4 s, and the searches with 16 s and without a limit did not finish. A full disk stopped writes for 30 s, which could explain later ones, but that is unproven. A move also waited 30.29 s for that disk, as in [H104](bug-H104-full-rack-refuses-writes.md).
+
+## Earlier sweeps
+
+- **110639**, which also fails at db37ffee: a merge waits 33 s for a link that is relayed. That is [H420](bug-H420-move-across-a-failed-link.md), whose cause 0.5.0 has too.
+- **108279 and 108310**, at 60cc4707: waits on a full disk, like H104. They were not traced further.
+- **111230:** H104.
+
+## The reproduction of H39
+
+The tester's script for [H39](bug-H39-failover-to-cut-off-server.md) was run with added output: each region's new owner, and the reachable copies of its file. The machine was busy.
+
+| | db37ffee | 0.5.0 |
+| --- | --- | --- |
+| Runs that passed, failed, were inconclusive | 5, 5, 1 | 2, 4, 1 |
+| Regions assigned to a server that was cut off | 0 of 240 | 0 of 144 |
+| Unreadable regions, all without a reachable copy | 20 | 20 |
+| Longest time from the cut to a read of the others, by run | 0.5 to 2.0 s | 0.4 to 1.7 s |
+
+So it fails whenever the four failed servers hold all copies of a file, which no guarantee covers.
