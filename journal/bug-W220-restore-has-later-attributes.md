@@ -10,3 +10,5 @@ Status: fixed.
 - **Tests:** Those of `backup/definition_test.go`.
 - **Cost:** Another cluster restores an instant of 0.5.0's segments in two commands.
 - **Rejected, by reasoning:** Accepting equal readings that are a few seconds apart: a segment does not show a short stop of its follower. A history of grants would decide more instants, but needs a bound in the table's record.
+
+**A replaced test.** `TestContinuousBackupUnderFaultsRestoresEachInstant` then failed in 5 of 28 runs. Its killed follower stores a last segment without a reading of the attributes, so the refusal of an instant in it is right. Only within 4 s of the covered end, the test now follows the refusal's two steps, and compares the same rows.
