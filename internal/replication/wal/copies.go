@@ -29,7 +29,7 @@ const (
 type copySet struct {
 	Environment
 	incarnation uint64
-	inventories map[uint64]logstore.Inventory
+	inventories map[uint64]knownInventory
 	// failures holds the servers that receive no further copies.
 	failures map[uint64]error
 	// isRepair is unset in a recovery, which is not throttled.
@@ -37,16 +37,23 @@ type copySet struct {
 	copiedBytes uint64
 }
 
+// knownInventory is what a server has reported, and what has been copied to it.
+type knownInventory struct {
+	logstore.Inventory
+	// isReported is unset if only copies have created the inventory. The server may then hold other records too.
+	isReported bool
+}
+
 func newCopySet(environment Environment, incarnation uint64) *copySet {
 	return &copySet{
 		Environment: environment, incarnation: incarnation,
-		inventories: map[uint64]logstore.Inventory{}, failures: map[uint64]error{},
+		inventories: map[uint64]knownInventory{}, failures: map[uint64]error{},
 	}
 }
 
 type inspection struct {
 	serverID  uint64
-	inventory logstore.Inventory
+	inventory knownInventory
 	err       error
 }
 
@@ -58,11 +65,11 @@ func (c *copySet) startInspections(ctx context.Context, serverIDs []uint64, seal
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 			defer cancel()
-			result := inspection{serverID: serverID}
+			result := inspection{serverID: serverID, inventory: knownInventory{isReported: true}}
 			var client *rpc.Client
 			client, result.err = c.getClient(serverID)
 			if result.err == nil {
-				result.inventory, result.err = logstore.InspectLog(ctx, client,
+				result.inventory.Inventory, result.err = logstore.InspectLog(ctx, client,
 					&pb.InspectLogRequest{ServerId: serverID, Incarnation: c.incarnation, Seal: seal, HasSurrendered: hasSurrendered})
 			}
 			results <- result
@@ -90,12 +97,10 @@ func (c *copySet) inspectSegments(ctx context.Context, segments []*pb.ClosedSegm
 	}
 }
 
-func (c *copySet) hasAnswered(serverID uint64) bool {
-	_, found := c.inventories[serverID]
-	return found
-}
+func (c *copySet) hasAnswered(serverID uint64) bool { return c.inventories[serverID].isReported }
 
-func (c *copySet) listAnswered() []uint64 { return slices.Sorted(maps.Keys(c.inventories)) }
+// listKnownServers returns the servers that have answered, or received a copy.
+func (c *copySet) listKnownServers() []uint64 { return slices.Sorted(maps.Keys(c.inventories)) }
 
 // listHolders returns those of serverIDs that have an intact copy of span.
 func (c *copySet) listHolders(serverIDs []uint64, span logstore.Range) []uint64 {
@@ -114,7 +119,7 @@ func (c *copySet) countLiveMachines(serverIDs []uint64) int {
 
 // listSources returns the servers that have synced the record at position.
 func (c *copySet) listSources(position uint64) []uint64 {
-	return slices.DeleteFunc(c.listAnswered(), func(serverID uint64) bool {
+	return slices.DeleteFunc(c.listKnownServers(), func(serverID uint64) bool {
 		return c.inventories[serverID].Synced.FindGap(position) == position
 	})
 }
@@ -129,7 +134,7 @@ func (c *copySet) uniteSyncedRanges(serverIDs []uint64) logstore.RangeSet {
 
 // findGap returns the first position at or above position that no server has synced.
 func (c *copySet) findGap(position uint64) uint64 {
-	return c.uniteSyncedRanges(c.listAnswered()).FindGap(position)
+	return c.uniteSyncedRanges(c.listKnownServers()).FindGap(position)
 }
 
 // selectTargets returns up to three live servers on distinct machines, if possible of
@@ -223,7 +228,9 @@ func (c *copySet) copyRecords(ctx context.Context, targets []uint64, position ui
 			continue
 		}
 		c.copiedBytes += span.End - gap
-		copies.Go(func() { result.err = c.sendCopy(ctx, serverID, &result.inventory, gap, records[gap-span.Start:]) })
+		copies.Go(func() {
+			result.err = c.sendCopy(ctx, serverID, &result.inventory.Inventory, gap, records[gap-span.Start:])
+		})
 	}
 	copies.Wait()
 	for _, result := range results {

@@ -66,7 +66,7 @@ func (c *copySet) repairSegment(ctx context.Context, segment *pb.ClosedSegment) 
 	c.isRepair = true
 	span := getSpan(segment)
 	if c.findGap(span.Start) < span.End {
-		return c.newAbsenceError(segment.ServerIds, c.listAnswered())
+		return c.newAbsenceError(segment.ServerIds, c.listKnownServers())
 	}
 	targets, err := c.replicateRange(ctx, span, slices.Concat(c.listHolders(segment.ServerIds, span), segment.ServerIds))
 	if err != nil {

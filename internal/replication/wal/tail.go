@@ -51,10 +51,6 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 	r.unanswered = listTailServers(r.state)
 	r.results = r.startInspections(ctx, r.unanswered, true)
 	for {
-		// A copy creates an inventory with only the copied range, which must not count as an answer to the seal.
-		for _, serverID := range r.unanswered {
-			delete(r.inventories, serverID)
-		}
 		if err := r.waitUntilDecided(); err != nil {
 			return nil, err
 		}
@@ -95,10 +91,8 @@ func (r *tailRecovery) listFailedDisks() []uint64 {
 func (r *tailRecovery) discardRefusedRecords() bool {
 	failedIDs := r.listFailedDisks()
 	for _, serverID := range failedIDs {
-		for slices.Contains(r.unanswered, serverID) { // Until then, its inventory has only the copies of this attempt.
-			result := <-r.results
-			delete(r.inventories, result.serverID)
-			r.addAnswer(result)
+		for slices.Contains(r.unanswered, serverID) {
+			r.addAnswer(<-r.results)
 		}
 	}
 	for _, segment := range r.state.OpenSegments {
@@ -132,7 +126,7 @@ func (r *tailRecovery) divideTail() (replicated []*pb.ClosedSegment, rest logsto
 		return nil, rest
 	}
 	for end := min(r.findReplicatedPosition(), rest.End); rest.Start < end; {
-		holders := r.listHolders(r.listAnswered(), logstore.Range{Start: rest.Start, End: rest.Start + 1})
+		holders := r.listHolders(r.listKnownServers(), logstore.Range{Start: rest.Start, End: rest.Start + 1})
 		if r.countLiveMachines(holders) < placement.ReplicaCount-1 {
 			break
 		}
@@ -162,7 +156,7 @@ func (r *tailRecovery) addSilentReplicas(holders []uint64) []uint64 {
 func (r *tailRecovery) hasSufficientAnswers() bool {
 	_, rest := r.divideTail()
 	isMinimal := rest.GetSize() <= smallTailBytes || rest.Start >= r.findReplicatedPosition()
-	return rest.GetSize() == 0 || isMinimal && r.countLiveMachines(r.listAnswered()) >= placement.ReplicaCount
+	return rest.GetSize() == 0 || isMinimal && r.countLiveMachines(r.listKnownServers()) >= placement.ReplicaCount
 }
 
 // forgetCorruptCopies treats the servers that lost a record like servers that restarted
@@ -353,9 +347,9 @@ func (r *tailRecovery) lacksCompleteCopy(segment *pb.OpenSegment) bool {
 		(slices.ContainsFunc(segment.Replicas, isLost) || !r.hasOriginalCopy(segment) || r.mayLackDamagedRecord(segment))
 }
 
-// listByProgress returns the servers that answered, longest copy first.
+// listByProgress returns the known servers, longest copy first.
 func (r *tailRecovery) listByProgress(position uint64) []uint64 {
-	return slices.SortedStableFunc(slices.Values(r.listAnswered()), func(a, b uint64) int {
+	return slices.SortedStableFunc(slices.Values(r.listKnownServers()), func(a, b uint64) int {
 		return cmp.Compare(r.inventories[b].Intact.FindGap(position), r.inventories[a].Intact.FindGap(position))
 	})
 }

@@ -5,7 +5,7 @@ func init() { mutants = append(mutants, recoveryMutants...) }
 var recoveryMutants = []mutant{
 	{
 		"a copy to a replica is no answer to its seal",
-		"replication/wal/tail.go", "for _, serverID := range r.unanswered {", "for _, serverID := range r.unanswered[:0] {",
+		"replication/wal/copies.go", "return c.inventories[serverID].isReported", "return c.inventories[serverID].ProcessID != 0",
 		"replication/wal", "CopyToAReplicaIsNoAnswer",
 	},
 	{
