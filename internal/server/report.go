@@ -57,7 +57,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 		report.Latencies, report.BusiestClients = s.metrics.gatherLatencies(), s.usage.ListBusiest()
 		clusterTime, _ := s.clusterTime.ReadTime()
 		report.Repair, report.Consumers = n.repairer.GetReport(), s.consumers.listReports(clusterTime)
-		report.CompactionDebtBytes = s.engine.GetCounters().CompactionDebtBytes
+		report.CompactionDebtBytes, report.Saturation = s.engine.GetCounters().CompactionDebtBytes, s.getSaturationReport()
 	}
 	for _, owned := range regions {
 		regionReport := owned.GetReport()

@@ -2346,7 +2346,9 @@ type ClusterStatus struct {
 	// Ordered by table and name.
 	Consumers []*ConsumerStatus `protobuf:"bytes,24,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// There is no leader in view, and the coordinator that answers reaches no other node.
-	IsIsolated    bool `protobuf:"varint,31,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	IsIsolated bool `protobuf:"varint,31,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// Busiest first; only those of the tables that the caller may read.
+	HotKeys       []*HotKey `protobuf:"bytes,40,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2563,6 +2565,82 @@ func (x *ClusterStatus) GetIsIsolated() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetHotKeys() []*HotKey {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+// HotKey is a row that receives many requests.
+type HotKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	RequestRate   float64                `protobuf:"fixed64,4,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HotKey) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *HotKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HotKey) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *HotKey) GetRequestRate() float64 {
+	if x != nil {
+		return x.RequestRate
+	}
+	return 0
+}
+
 // RepairStatus describes the repair of files. That of log segments takes seconds.
 type RepairStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2577,7 +2655,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2667,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2680,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairStatus) GetRemainingBytes() uint64 {
@@ -2642,7 +2720,7 @@ type CompactionStatus struct {
 
 func (x *CompactionStatus) Reset() {
 	*x = CompactionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2732,7 @@ func (x *CompactionStatus) String() string {
 func (*CompactionStatus) ProtoMessage() {}
 
 func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2745,7 @@ func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus.ProtoReflect.Descriptor instead.
 func (*CompactionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CompactionStatus) GetRemainingBytes() uint64 {
@@ -2715,7 +2793,7 @@ type ConsumerStatus struct {
 
 func (x *ConsumerStatus) Reset() {
 	*x = ConsumerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2805,7 @@ func (x *ConsumerStatus) String() string {
 func (*ConsumerStatus) ProtoMessage() {}
 
 func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2818,7 @@ func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerStatus.ProtoReflect.Descriptor instead.
 func (*ConsumerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConsumerStatus) GetTable() string {
@@ -2789,7 +2867,7 @@ type ClientLimit struct {
 
 func (x *ClientLimit) Reset() {
 	*x = ClientLimit{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2879,7 @@ func (x *ClientLimit) String() string {
 func (*ClientLimit) ProtoMessage() {}
 
 func (x *ClientLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2892,7 @@ func (x *ClientLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLimit.ProtoReflect.Descriptor instead.
 func (*ClientLimit) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClientLimit) GetName() string {
@@ -2841,7 +2919,7 @@ type TrafficSample struct {
 
 func (x *TrafficSample) Reset() {
 	*x = TrafficSample{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2931,7 @@ func (x *TrafficSample) String() string {
 func (*TrafficSample) ProtoMessage() {}
 
 func (x *TrafficSample) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2944,7 @@ func (x *TrafficSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSample.ProtoReflect.Descriptor instead.
 func (*TrafficSample) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrafficSample) GetOperations() []*OperationTraffic {
@@ -2889,7 +2967,7 @@ type OperationTraffic struct {
 
 func (x *OperationTraffic) Reset() {
 	*x = OperationTraffic{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2979,7 @@ func (x *OperationTraffic) String() string {
 func (*OperationTraffic) ProtoMessage() {}
 
 func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2992,7 @@ func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationTraffic.ProtoReflect.Descriptor instead.
 func (*OperationTraffic) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OperationTraffic) GetOperation() string {
@@ -2955,7 +3033,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3045,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3058,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -3002,7 +3080,7 @@ type CompactionStatus_Job struct {
 
 func (x *CompactionStatus_Job) Reset() {
 	*x = CompactionStatus_Job{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[35]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3092,7 @@ func (x *CompactionStatus_Job) String() string {
 func (*CompactionStatus_Job) ProtoMessage() {}
 
 func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[35]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3105,7 @@ func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus_Job.ProtoReflect.Descriptor instead.
 func (*CompactionStatus_Job) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25, 0}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *CompactionStatus_Job) GetTable() string {
@@ -3265,7 +3343,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\"6\n" +
 	"\bEventLog\x12*\n" +
-	"\x06events\x18\x01 \x03(\v2\x12.regiondb.v1.EventR\x06events\"\xe5\t\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.regiondb.v1.EventR\x06events\"\x95\n" +
+	"\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -3296,7 +3375,13 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"compaction\x129\n" +
 	"\tconsumers\x18\x18 \x03(\v2\x1b.regiondb.v1.ConsumerStatusR\tconsumers\x12\x1f\n" +
 	"\vis_isolated\x18\x1f \x01(\bR\n" +
-	"isIsolated\"\x84\x01\n" +
+	"isIsolated\x12.\n" +
+	"\bhot_keys\x18( \x03(\v2\x13.regiondb.v1.HotKeyR\ahotKeys\"k\n" +
+	"\x06HotKey\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\x12!\n" +
+	"\frequest_rate\x18\x04 \x01(\x01R\vrequestRate\"\x84\x01\n" +
 	"\fRepairStatus\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
@@ -3348,7 +3433,7 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),         // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),        // 1: regiondb.v1.AdminResponse
@@ -3374,124 +3459,126 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*Event)(nil),                // 21: regiondb.v1.Event
 	(*EventLog)(nil),             // 22: regiondb.v1.EventLog
 	(*ClusterStatus)(nil),        // 23: regiondb.v1.ClusterStatus
-	(*RepairStatus)(nil),         // 24: regiondb.v1.RepairStatus
-	(*CompactionStatus)(nil),     // 25: regiondb.v1.CompactionStatus
-	(*ConsumerStatus)(nil),       // 26: regiondb.v1.ConsumerStatus
-	(*ClientLimit)(nil),          // 27: regiondb.v1.ClientLimit
-	(*TrafficSample)(nil),        // 28: regiondb.v1.TrafficSample
-	(*OperationTraffic)(nil),     // 29: regiondb.v1.OperationTraffic
-	(*ServerCounters)(nil),       // 30: regiondb.v1.ServerCounters
-	nil,                          // 31: regiondb.v1.CreateTable.AttributesEntry
-	nil,                          // 32: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                          // 33: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	nil,                          // 34: regiondb.v1.TableDefinition.AttributesEntry
-	(*CompactionStatus_Job)(nil), // 35: regiondb.v1.CompactionStatus.Job
-	nil,                          // 36: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),                // 37: regiondb.v1.Empty
-	(*Settings)(nil),             // 38: regiondb.v1.Settings
-	(*RestoreSnapshot)(nil),      // 39: regiondb.v1.RestoreSnapshot
-	(*SetSnapshotExpiry)(nil),    // 40: regiondb.v1.SetSnapshotExpiry
-	(*BeginRestore)(nil),         // 41: regiondb.v1.BeginRestore
-	(*RenewSnapshot)(nil),        // 42: regiondb.v1.RenewSnapshot
-	(*DeletionSummary)(nil),      // 43: regiondb.v1.DeletionSummary
-	(*SnapshotStatus)(nil),       // 44: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),          // 45: regiondb.v1.AuditRecord
-	(*TemporarySnapshot)(nil),    // 46: regiondb.v1.TemporarySnapshot
-	(*RestoreResult)(nil),        // 47: regiondb.v1.RestoreResult
-	(*SnapshotCursor)(nil),       // 48: regiondb.v1.SnapshotCursor
-	(*TimeStep)(nil),             // 49: regiondb.v1.TimeStep
-	(*Family)(nil),               // 50: regiondb.v1.Family
-	(*ClockAdvance)(nil),         // 51: regiondb.v1.ClockAdvance
-	(Server_State)(0),            // 52: regiondb.v1.Server.State
-	(Right)(0),                   // 53: regiondb.v1.Right
-	(*Route)(nil),                // 54: regiondb.v1.Route
-	(*RegionReport)(nil),         // 55: regiondb.v1.RegionReport
-	(*Server)(nil),               // 56: regiondb.v1.Server
-	(*NodeVersion)(nil),          // 57: regiondb.v1.NodeVersion
-	(*RetentionStatus)(nil),      // 58: regiondb.v1.RetentionStatus
-	(*ClientUsage)(nil),          // 59: regiondb.v1.ClientUsage
-	(*CompactionReport)(nil),     // 60: regiondb.v1.CompactionReport
+	(*HotKey)(nil),               // 24: regiondb.v1.HotKey
+	(*RepairStatus)(nil),         // 25: regiondb.v1.RepairStatus
+	(*CompactionStatus)(nil),     // 26: regiondb.v1.CompactionStatus
+	(*ConsumerStatus)(nil),       // 27: regiondb.v1.ConsumerStatus
+	(*ClientLimit)(nil),          // 28: regiondb.v1.ClientLimit
+	(*TrafficSample)(nil),        // 29: regiondb.v1.TrafficSample
+	(*OperationTraffic)(nil),     // 30: regiondb.v1.OperationTraffic
+	(*ServerCounters)(nil),       // 31: regiondb.v1.ServerCounters
+	nil,                          // 32: regiondb.v1.CreateTable.AttributesEntry
+	nil,                          // 33: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                          // 34: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                          // 35: regiondb.v1.TableDefinition.AttributesEntry
+	(*CompactionStatus_Job)(nil), // 36: regiondb.v1.CompactionStatus.Job
+	nil,                          // 37: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),                // 38: regiondb.v1.Empty
+	(*Settings)(nil),             // 39: regiondb.v1.Settings
+	(*RestoreSnapshot)(nil),      // 40: regiondb.v1.RestoreSnapshot
+	(*SetSnapshotExpiry)(nil),    // 41: regiondb.v1.SetSnapshotExpiry
+	(*BeginRestore)(nil),         // 42: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),        // 43: regiondb.v1.RenewSnapshot
+	(*DeletionSummary)(nil),      // 44: regiondb.v1.DeletionSummary
+	(*SnapshotStatus)(nil),       // 45: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),          // 46: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil),    // 47: regiondb.v1.TemporarySnapshot
+	(*RestoreResult)(nil),        // 48: regiondb.v1.RestoreResult
+	(*SnapshotCursor)(nil),       // 49: regiondb.v1.SnapshotCursor
+	(*TimeStep)(nil),             // 50: regiondb.v1.TimeStep
+	(*Family)(nil),               // 51: regiondb.v1.Family
+	(*ClockAdvance)(nil),         // 52: regiondb.v1.ClockAdvance
+	(Server_State)(0),            // 53: regiondb.v1.Server.State
+	(Right)(0),                   // 54: regiondb.v1.Right
+	(*Route)(nil),                // 55: regiondb.v1.Route
+	(*RegionReport)(nil),         // 56: regiondb.v1.RegionReport
+	(*Server)(nil),               // 57: regiondb.v1.Server
+	(*NodeVersion)(nil),          // 58: regiondb.v1.NodeVersion
+	(*RetentionStatus)(nil),      // 59: regiondb.v1.RetentionStatus
+	(*ClientUsage)(nil),          // 60: regiondb.v1.ClientUsage
+	(*CompactionReport)(nil),     // 61: regiondb.v1.CompactionReport
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
 	7,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	37, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	37, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	38, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	38, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
 	10, // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
 	9,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
 	9,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
 	11, // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	37, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	38, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	38, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	39, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
 	13, // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
 	14, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
 	17, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	37, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	38, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
 	5,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
-	37, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
-	37, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
-	37, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
-	39, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	40, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
-	39, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
-	37, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
-	41, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
-	42, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
-	37, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
-	43, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
-	37, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
-	27, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
+	38, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
+	38, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
+	38, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
+	40, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
+	41, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
+	40, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
+	38, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
+	42, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
+	43, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
+	38, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	44, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	38, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
+	28, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
 	12, // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
-	37, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
-	37, // 30: regiondb.v1.AdminRequest.get_cluster_time:type_name -> regiondb.v1.Empty
-	37, // 31: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	38, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
+	38, // 30: regiondb.v1.AdminRequest.get_cluster_time:type_name -> regiondb.v1.Empty
+	38, // 31: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
 	15, // 32: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
 	18, // 33: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
 	23, // 34: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	44, // 35: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	45, // 36: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	46, // 37: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	47, // 38: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
-	48, // 39: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
+	45, // 35: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	46, // 36: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	47, // 37: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	48, // 38: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
+	49, // 39: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
 	2,  // 40: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
-	49, // 41: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
-	49, // 42: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
-	50, // 43: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	31, // 44: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	50, // 45: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	32, // 46: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	33, // 47: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	50, // 41: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
+	50, // 42: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
+	51, // 43: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	32, // 44: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	51, // 45: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	33, // 46: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	34, // 47: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
 	8,  // 48: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
-	34, // 49: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
-	51, // 50: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
-	52, // 51: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	35, // 49: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
+	52, // 50: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
+	53, // 51: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
 	15, // 52: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
-	53, // 53: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	54, // 54: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	55, // 55: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	56, // 56: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	57, // 57: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
+	54, // 53: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	55, // 54: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	56, // 55: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	57, // 56: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	58, // 57: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
 	21, // 58: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
 	20, // 59: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
 	19, // 60: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
 	21, // 61: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	38, // 62: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	39, // 62: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
 	16, // 63: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
-	58, // 64: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	28, // 65: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	59, // 66: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	24, // 67: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
-	25, // 68: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
-	26, // 69: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
-	35, // 70: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
-	29, // 71: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	36, // 72: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	60, // 73: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	59, // 64: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	29, // 65: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	60, // 66: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	25, // 67: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
+	26, // 68: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
+	27, // 69: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
+	24, // 70: regiondb.v1.ClusterStatus.hot_keys:type_name -> regiondb.v1.HotKey
+	36, // 71: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
+	30, // 72: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	37, // 73: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	61, // 74: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -3554,7 +3641,7 @@ func file_regiondb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -423,8 +423,10 @@ type SplitRegionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region *RegionTarget          `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// Empty lets the owner choose the key that halves the data, or the load.
-	SplitKey      []byte `protobuf:"bytes,2,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	ByLoad        bool   `protobuf:"varint,3,opt,name=by_load,json=byLoad,proto3" json:"by_load,omitempty"`
+	SplitKey []byte `protobuf:"bytes,2,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	ByLoad   bool   `protobuf:"varint,3,opt,name=by_load,json=byLoad,proto3" json:"by_load,omitempty"`
+	// With by_load, the most parts of equal load; two if it is less.
+	PartCount     uint32 `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *SplitRegionRequest) GetByLoad() bool {
 		return x.ByLoad
 	}
 	return false
+}
+
+func (x *SplitRegionRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
 }
 
 // CoalesceRegionsRequest asks the owner of two adjacent regions to make them one.
@@ -744,8 +753,12 @@ type RegionReport struct {
 	Compaction *CompactionReport `protobuf:"bytes,13,opt,name=compaction,proto3" json:"compaction,omitempty"`
 	// The file bytes outside the largest time window, which no compaction of that window reads.
 	OtherWindowBytes uint64 `protobuf:"varint,14,opt,name=other_window_bytes,json=otherWindowBytes,proto3" json:"other_window_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time that its scans and aggregates have run.
+	ScanMicroseconds uint64 `protobuf:"varint,30,opt,name=scan_microseconds,json=scanMicroseconds,proto3" json:"scan_microseconds,omitempty"`
+	// Absent unless it has had many requests in the last seconds.
+	KeyDistribution *KeyDistribution `protobuf:"bytes,31,opt,name=key_distribution,json=keyDistribution,proto3" json:"key_distribution,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegionReport) Reset() {
@@ -876,6 +889,166 @@ func (x *RegionReport) GetOtherWindowBytes() uint64 {
 	return 0
 }
 
+func (x *RegionReport) GetScanMicroseconds() uint64 {
+	if x != nil {
+		return x.ScanMicroseconds
+	}
+	return 0
+}
+
+func (x *RegionReport) GetKeyDistribution() *KeyDistribution {
+	if x != nil {
+		return x.KeyDistribution
+	}
+	return nil
+}
+
+// KeyDistribution describes a sample of the keys of a region's recent requests.
+type KeyDistribution struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent from the replies to clients, who may lack the right to read it.
+	HottestKey []byte `protobuf:"bytes,1,opt,name=hottest_key,json=hottestKey,proto3" json:"hottest_key,omitempty"`
+	// The fraction of the requests that have hottest_key.
+	HottestKeyShare float64 `protobuf:"fixed64,2,opt,name=hottest_key_share,json=hottestKeyShare,proto3" json:"hottest_key_share,omitempty"`
+	// Later requests have higher keys than earlier ones, or lower keys, so a split would spread no load.
+	IsSequential  bool `protobuf:"varint,3,opt,name=is_sequential,json=isSequential,proto3" json:"is_sequential,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyDistribution) Reset() {
+	*x = KeyDistribution{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyDistribution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyDistribution) ProtoMessage() {}
+
+func (x *KeyDistribution) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyDistribution.ProtoReflect.Descriptor instead.
+func (*KeyDistribution) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeyDistribution) GetHottestKey() []byte {
+	if x != nil {
+		return x.HottestKey
+	}
+	return nil
+}
+
+func (x *KeyDistribution) GetHottestKeyShare() float64 {
+	if x != nil {
+		return x.HottestKeyShare
+	}
+	return 0
+}
+
+func (x *KeyDistribution) GetIsSequential() bool {
+	if x != nil {
+		return x.IsSequential
+	}
+	return false
+}
+
+// SaturationReport says how close a server is to its capacity. The counts are since the start of the process.
+type SaturationReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its monotonic clock when it read the counts.
+	UptimeMicroseconds int64 `protobuf:"varint,1,opt,name=uptime_microseconds,json=uptimeMicroseconds,proto3" json:"uptime_microseconds,omitempty"`
+	// Processor time.
+	BusyMicroseconds uint64 `protobuf:"varint,2,opt,name=busy_microseconds,json=busyMicroseconds,proto3" json:"busy_microseconds,omitempty"`
+	// The most processors that it may use; zero if unknown.
+	ProcessorCount uint32 `protobuf:"varint,3,opt,name=processor_count,json=processorCount,proto3" json:"processor_count,omitempty"`
+	// How long requests have recently waited before their work began. It is not a count.
+	QueueDelayMicroseconds uint64 `protobuf:"varint,4,opt,name=queue_delay_microseconds,json=queueDelayMicroseconds,proto3" json:"queue_delay_microseconds,omitempty"`
+	// The requests that it refused because of its load.
+	RefusalCount  uint64 `protobuf:"varint,5,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaturationReport) Reset() {
+	*x = SaturationReport{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaturationReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaturationReport) ProtoMessage() {}
+
+func (x *SaturationReport) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaturationReport.ProtoReflect.Descriptor instead.
+func (*SaturationReport) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SaturationReport) GetUptimeMicroseconds() int64 {
+	if x != nil {
+		return x.UptimeMicroseconds
+	}
+	return 0
+}
+
+func (x *SaturationReport) GetBusyMicroseconds() uint64 {
+	if x != nil {
+		return x.BusyMicroseconds
+	}
+	return 0
+}
+
+func (x *SaturationReport) GetProcessorCount() uint32 {
+	if x != nil {
+		return x.ProcessorCount
+	}
+	return 0
+}
+
+func (x *SaturationReport) GetQueueDelayMicroseconds() uint64 {
+	if x != nil {
+		return x.QueueDelayMicroseconds
+	}
+	return 0
+}
+
+func (x *SaturationReport) GetRefusalCount() uint64 {
+	if x != nil {
+		return x.RefusalCount
+	}
+	return 0
+}
+
 // ServerReportRequest selects the regions of a report.
 type ServerReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -892,7 +1065,7 @@ type ServerReportRequest struct {
 
 func (x *ServerReportRequest) Reset() {
 	*x = ServerReportRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1077,7 @@ func (x *ServerReportRequest) String() string {
 func (*ServerReportRequest) ProtoMessage() {}
 
 func (x *ServerReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1090,7 @@ func (x *ServerReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerReportRequest.ProtoReflect.Descriptor instead.
 func (*ServerReportRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerReportRequest) GetRegions() []*RegionTarget {
@@ -979,13 +1152,15 @@ type ServerReport struct {
 	// The input of the compactions that are due or running.
 	CompactionDebtBytes uint64            `protobuf:"varint,23,opt,name=compaction_debt_bytes,json=compactionDebtBytes,proto3" json:"compaction_debt_bytes,omitempty"`
 	Consumers           []*ConsumerReport `protobuf:"bytes,24,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Absent from release 0.5.0, and if the request selects regions.
+	Saturation    *SaturationReport `protobuf:"bytes,25,opt,name=saturation,proto3" json:"saturation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
 	*x = ServerReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1172,7 @@ func (x *ServerReport) String() string {
 func (*ServerReport) ProtoMessage() {}
 
 func (x *ServerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1185,7 @@ func (x *ServerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerReport.ProtoReflect.Descriptor instead.
 func (*ServerReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServerReport) GetIncarnation() uint64 {
@@ -1160,6 +1335,13 @@ func (x *ServerReport) GetConsumers() []*ConsumerReport {
 	return nil
 }
 
+func (x *ServerReport) GetSaturation() *SaturationReport {
+	if x != nil {
+		return x.Saturation
+	}
+	return nil
+}
+
 // RepairReport describes the repair of the files of one server's regions.
 type RepairReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1175,7 +1357,7 @@ type RepairReport struct {
 
 func (x *RepairReport) Reset() {
 	*x = RepairReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[13]
+	mi := &file_regiondb_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1369,7 @@ func (x *RepairReport) String() string {
 func (*RepairReport) ProtoMessage() {}
 
 func (x *RepairReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[13]
+	mi := &file_regiondb_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1382,7 @@ func (x *RepairReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReport.ProtoReflect.Descriptor instead.
 func (*RepairReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairReport) GetCopiedBytes() uint64 {
@@ -1239,7 +1421,7 @@ type ConsumerReport struct {
 
 func (x *ConsumerReport) Reset() {
 	*x = ConsumerReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[14]
+	mi := &file_regiondb_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1433,7 @@ func (x *ConsumerReport) String() string {
 func (*ConsumerReport) ProtoMessage() {}
 
 func (x *ConsumerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[14]
+	mi := &file_regiondb_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1446,7 @@ func (x *ConsumerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerReport.ProtoReflect.Descriptor instead.
 func (*ConsumerReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConsumerReport) GetTableId() uint64 {
@@ -1307,7 +1489,7 @@ type CompactionReport struct {
 
 func (x *CompactionReport) Reset() {
 	*x = CompactionReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[15]
+	mi := &file_regiondb_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1501,7 @@ func (x *CompactionReport) String() string {
 func (*CompactionReport) ProtoMessage() {}
 
 func (x *CompactionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[15]
+	mi := &file_regiondb_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1514,7 @@ func (x *CompactionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionReport.ProtoReflect.Descriptor instead.
 func (*CompactionReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompactionReport) GetInputBytes() uint64 {
@@ -1367,7 +1549,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[16]
+	mi := &file_regiondb_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1561,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[16]
+	mi := &file_regiondb_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1574,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LatencyHistogram) GetBucketCounts() []uint64 {
@@ -1409,13 +1591,16 @@ type ProbeServerRequest struct {
 	IncludesSync bool `protobuf:"varint,1,opt,name=includes_sync,json=includesSync,proto3" json:"includes_sync,omitempty"`
 	// The reply has the counts of work.
 	IncludesCounts bool `protobuf:"varint,2,opt,name=includes_counts,json=includesCounts,proto3" json:"includes_counts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The server keeps this many processors busy for load_milliseconds, and replies at once.
+	LoadCoreCount    float64 `protobuf:"fixed64,3,opt,name=load_core_count,json=loadCoreCount,proto3" json:"load_core_count,omitempty"`
+	LoadMilliseconds uint32  `protobuf:"varint,4,opt,name=load_milliseconds,json=loadMilliseconds,proto3" json:"load_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeServerRequest) Reset() {
 	*x = ProbeServerRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[17]
+	mi := &file_regiondb_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1612,7 @@ func (x *ProbeServerRequest) String() string {
 func (*ProbeServerRequest) ProtoMessage() {}
 
 func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[17]
+	mi := &file_regiondb_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1625,7 @@ func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeServerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeServerRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeServerRequest) GetIncludesSync() bool {
@@ -1455,6 +1640,20 @@ func (x *ProbeServerRequest) GetIncludesCounts() bool {
 		return x.IncludesCounts
 	}
 	return false
+}
+
+func (x *ProbeServerRequest) GetLoadCoreCount() float64 {
+	if x != nil {
+		return x.LoadCoreCount
+	}
+	return 0
+}
+
+func (x *ProbeServerRequest) GetLoadMilliseconds() uint32 {
+	if x != nil {
+		return x.LoadMilliseconds
+	}
+	return 0
 }
 
 // ProbeServerResponse has cumulative counts of the process's work.
@@ -1480,7 +1679,7 @@ type ProbeServerResponse struct {
 
 func (x *ProbeServerResponse) Reset() {
 	*x = ProbeServerResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[18]
+	mi := &file_regiondb_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1691,7 @@ func (x *ProbeServerResponse) String() string {
 func (*ProbeServerResponse) ProtoMessage() {}
 
 func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[18]
+	mi := &file_regiondb_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1704,7 @@ func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeServerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeServerResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProbeServerResponse) GetSyncMicroseconds() uint64 {
@@ -1582,7 +1781,7 @@ type ListFileReferencesRequest struct {
 
 func (x *ListFileReferencesRequest) Reset() {
 	*x = ListFileReferencesRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[19]
+	mi := &file_regiondb_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1793,7 @@ func (x *ListFileReferencesRequest) String() string {
 func (*ListFileReferencesRequest) ProtoMessage() {}
 
 func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[19]
+	mi := &file_regiondb_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1806,7 @@ func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListFileReferencesRequest) GetServerId() uint64 {
@@ -1626,7 +1825,7 @@ type ListFileReferencesResponse struct {
 
 func (x *ListFileReferencesResponse) Reset() {
 	*x = ListFileReferencesResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[20]
+	mi := &file_regiondb_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1837,7 @@ func (x *ListFileReferencesResponse) String() string {
 func (*ListFileReferencesResponse) ProtoMessage() {}
 
 func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[20]
+	mi := &file_regiondb_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1850,7 @@ func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListFileReferencesResponse) GetFiles() []*StoredFile {
@@ -1693,11 +1892,13 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
-	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\"}\n" +
+	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\"\x9c\x01\n" +
 	"\x12SplitRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12\x1b\n" +
 	"\tsplit_key\x18\x02 \x01(\fR\bsplitKey\x12\x17\n" +
-	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"x\n" +
+	"\aby_load\x18\x03 \x01(\bR\x06byLoad\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x04 \x01(\rR\tpartCount\"x\n" +
 	"\x16CoalesceRegionsRequest\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x04left\x12/\n" +
 	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"\xd3\x03\n" +
@@ -1716,7 +1917,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\rmin_timestamp\x18\x01 \x01(\x03R\fminTimestamp\x12&\n" +
 	"\x0fmin_expiry_time\x18\x02 \x01(\x03R\rminExpiryTime\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\xb8\x04\n" +
+	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\xae\x05\n" +
 	"\fRegionReport\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1738,11 +1939,25 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"compaction\x18\r \x01(\v2\x1d.regiondb.v1.CompactionReportR\n" +
 	"compaction\x12,\n" +
-	"\x12other_window_bytes\x18\x0e \x01(\x04R\x10otherWindowBytes\"\xa8\x01\n" +
+	"\x12other_window_bytes\x18\x0e \x01(\x04R\x10otherWindowBytes\x12+\n" +
+	"\x11scan_microseconds\x18\x1e \x01(\x04R\x10scanMicroseconds\x12G\n" +
+	"\x10key_distribution\x18\x1f \x01(\v2\x1c.regiondb.v1.KeyDistributionR\x0fkeyDistribution\"\x83\x01\n" +
+	"\x0fKeyDistribution\x12\x1f\n" +
+	"\vhottest_key\x18\x01 \x01(\fR\n" +
+	"hottestKey\x12*\n" +
+	"\x11hottest_key_share\x18\x02 \x01(\x01R\x0fhottestKeyShare\x12#\n" +
+	"\ris_sequential\x18\x03 \x01(\bR\fisSequential\"\xf8\x01\n" +
+	"\x10SaturationReport\x12/\n" +
+	"\x13uptime_microseconds\x18\x01 \x01(\x03R\x12uptimeMicroseconds\x12+\n" +
+	"\x11busy_microseconds\x18\x02 \x01(\x04R\x10busyMicroseconds\x12'\n" +
+	"\x0fprocessor_count\x18\x03 \x01(\rR\x0eprocessorCount\x128\n" +
+	"\x18queue_delay_microseconds\x18\x04 \x01(\x04R\x16queueDelayMicroseconds\x12#\n" +
+	"\rrefusal_count\x18\x05 \x01(\x04R\frefusalCount\"\xa8\x01\n" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xe7\t\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xa6\n" +
+	"\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -1770,7 +1985,10 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x0fbusiest_clients\x18\x15 \x03(\v2\x18.regiondb.v1.ClientUsageR\x0ebusiestClients\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x19.regiondb.v1.RepairReportR\x06repair\x122\n" +
 	"\x15compaction_debt_bytes\x18\x17 \x01(\x04R\x13compactionDebtBytes\x129\n" +
-	"\tconsumers\x18\x18 \x03(\v2\x1b.regiondb.v1.ConsumerReportR\tconsumers\x1a=\n" +
+	"\tconsumers\x18\x18 \x03(\v2\x1b.regiondb.v1.ConsumerReportR\tconsumers\x12=\n" +
+	"\n" +
+	"saturation\x18\x19 \x01(\v2\x1d.regiondb.v1.SaturationReportR\n" +
+	"saturation\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a[\n" +
@@ -1795,10 +2013,12 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x02 \x01(\x04R\fwrittenBytes\x121\n" +
 	"\x14elapsed_milliseconds\x18\x03 \x01(\x03R\x13elapsedMilliseconds\"7\n" +
 	"\x10LatencyHistogram\x12#\n" +
-	"\rbucket_counts\x18\x01 \x03(\x04R\fbucketCounts\"b\n" +
+	"\rbucket_counts\x18\x01 \x03(\x04R\fbucketCounts\"\xb7\x01\n" +
 	"\x12ProbeServerRequest\x12#\n" +
 	"\rincludes_sync\x18\x01 \x01(\bR\fincludesSync\x12'\n" +
-	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\"\xa0\x03\n" +
+	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\x12&\n" +
+	"\x0fload_core_count\x18\x03 \x01(\x01R\rloadCoreCount\x12+\n" +
+	"\x11load_milliseconds\x18\x04 \x01(\rR\x10loadMilliseconds\"\xa0\x03\n" +
 	"\x13ProbeServerResponse\x12+\n" +
 	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\x12)\n" +
 	"\x10cpu_microseconds\x18\x02 \x01(\x04R\x0fcpuMicroseconds\x12#\n" +
@@ -1827,7 +2047,7 @@ func file_regiondb_v1_control_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_control_proto_rawDescData
 }
 
-var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_regiondb_v1_control_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: regiondb.v1.Empty
 	(*PollCatalogRequest)(nil),         // 1: regiondb.v1.PollCatalogRequest
@@ -1840,55 +2060,59 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	(*MaintainRegionsRequest)(nil),     // 8: regiondb.v1.MaintainRegionsRequest
 	(*ClockAdvance)(nil),               // 9: regiondb.v1.ClockAdvance
 	(*RegionReport)(nil),               // 10: regiondb.v1.RegionReport
-	(*ServerReportRequest)(nil),        // 11: regiondb.v1.ServerReportRequest
-	(*ServerReport)(nil),               // 12: regiondb.v1.ServerReport
-	(*RepairReport)(nil),               // 13: regiondb.v1.RepairReport
-	(*ConsumerReport)(nil),             // 14: regiondb.v1.ConsumerReport
-	(*CompactionReport)(nil),           // 15: regiondb.v1.CompactionReport
-	(*LatencyHistogram)(nil),           // 16: regiondb.v1.LatencyHistogram
-	(*ProbeServerRequest)(nil),         // 17: regiondb.v1.ProbeServerRequest
-	(*ProbeServerResponse)(nil),        // 18: regiondb.v1.ProbeServerResponse
-	(*ListFileReferencesRequest)(nil),  // 19: regiondb.v1.ListFileReferencesRequest
-	(*ListFileReferencesResponse)(nil), // 20: regiondb.v1.ListFileReferencesResponse
-	nil,                                // 21: regiondb.v1.ServerReport.OpenErrorsEntry
-	nil,                                // 22: regiondb.v1.ServerReport.LatenciesEntry
-	nil,                                // 23: regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	(*Route)(nil),                      // 24: regiondb.v1.Route
-	(*Manifest)(nil),                   // 25: regiondb.v1.Manifest
-	(*LogState)(nil),                   // 26: regiondb.v1.LogState
-	(*ClientUsage)(nil),                // 27: regiondb.v1.ClientUsage
-	(*StoredFile)(nil),                 // 28: regiondb.v1.StoredFile
+	(*KeyDistribution)(nil),            // 11: regiondb.v1.KeyDistribution
+	(*SaturationReport)(nil),           // 12: regiondb.v1.SaturationReport
+	(*ServerReportRequest)(nil),        // 13: regiondb.v1.ServerReportRequest
+	(*ServerReport)(nil),               // 14: regiondb.v1.ServerReport
+	(*RepairReport)(nil),               // 15: regiondb.v1.RepairReport
+	(*ConsumerReport)(nil),             // 16: regiondb.v1.ConsumerReport
+	(*CompactionReport)(nil),           // 17: regiondb.v1.CompactionReport
+	(*LatencyHistogram)(nil),           // 18: regiondb.v1.LatencyHistogram
+	(*ProbeServerRequest)(nil),         // 19: regiondb.v1.ProbeServerRequest
+	(*ProbeServerResponse)(nil),        // 20: regiondb.v1.ProbeServerResponse
+	(*ListFileReferencesRequest)(nil),  // 21: regiondb.v1.ListFileReferencesRequest
+	(*ListFileReferencesResponse)(nil), // 22: regiondb.v1.ListFileReferencesResponse
+	nil,                                // 23: regiondb.v1.ServerReport.OpenErrorsEntry
+	nil,                                // 24: regiondb.v1.ServerReport.LatenciesEntry
+	nil,                                // 25: regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	(*Route)(nil),                      // 26: regiondb.v1.Route
+	(*Manifest)(nil),                   // 27: regiondb.v1.Manifest
+	(*LogState)(nil),                   // 28: regiondb.v1.LogState
+	(*ClientUsage)(nil),                // 29: regiondb.v1.ClientUsage
+	(*StoredFile)(nil),                 // 30: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
-	24, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
-	25, // 1: regiondb.v1.PrepareRegionsRequest.manifest:type_name -> regiondb.v1.Manifest
+	26, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
+	27, // 1: regiondb.v1.PrepareRegionsRequest.manifest:type_name -> regiondb.v1.Manifest
 	4,  // 2: regiondb.v1.PrepareRegionsRequest.takeover:type_name -> regiondb.v1.Takeover
-	26, // 3: regiondb.v1.Takeover.final_log:type_name -> regiondb.v1.LogState
-	24, // 4: regiondb.v1.Takeover.routes:type_name -> regiondb.v1.Route
-	25, // 5: regiondb.v1.Takeover.manifests:type_name -> regiondb.v1.Manifest
+	28, // 3: regiondb.v1.Takeover.final_log:type_name -> regiondb.v1.LogState
+	26, // 4: regiondb.v1.Takeover.routes:type_name -> regiondb.v1.Route
+	27, // 5: regiondb.v1.Takeover.manifests:type_name -> regiondb.v1.Manifest
 	2,  // 6: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 7: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 8: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
 	2,  // 9: regiondb.v1.CoalesceRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
 	2,  // 10: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	14, // 11: regiondb.v1.MaintainRegionsRequest.forgotten_consumer:type_name -> regiondb.v1.ConsumerReport
+	16, // 11: regiondb.v1.MaintainRegionsRequest.forgotten_consumer:type_name -> regiondb.v1.ConsumerReport
 	9,  // 12: regiondb.v1.MaintainRegionsRequest.clock_advance:type_name -> regiondb.v1.ClockAdvance
-	15, // 13: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
-	2,  // 14: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
-	10, // 15: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	21, // 16: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	22, // 17: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
-	27, // 18: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	13, // 19: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
-	14, // 20: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
-	23, // 21: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	28, // 22: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
-	16, // 23: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 13: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
+	11, // 14: regiondb.v1.RegionReport.key_distribution:type_name -> regiondb.v1.KeyDistribution
+	2,  // 15: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
+	10, // 16: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
+	23, // 17: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	24, // 18: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
+	29, // 19: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	15, // 20: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
+	16, // 21: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
+	12, // 22: regiondb.v1.ServerReport.saturation:type_name -> regiondb.v1.SaturationReport
+	25, // 23: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	30, // 24: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	18, // 25: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_control_proto_init() }
@@ -1905,7 +2129,7 @@ func file_regiondb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_control_proto_rawDesc), len(file_regiondb_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
