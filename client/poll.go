@@ -203,18 +203,42 @@ func (p *poller) pollUnprobedServer(connection *rpc.Client) {
 }
 
 // applyUpdate also disconnects from the servers that have failed, so that the requests
-// in flight to a silent one are rerouted before they stall.
+// in flight to a silent one are rerouted before they stall. A client that spreads its requests
+// dials the servers that have arrived, so that no request waits for that handshake.
 func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpdate) error {
 	p.router.prefersSeeds.Store(false)
 	previous := p.router.cache.Load().servers
 	err := p.router.updateCache(func(next *locationCache) error { return next.applyPoll(request, update, p.router.pool) })
 	current := p.router.cache.Load().servers
+	var arrivals []*rpc.Client
 	for _, server := range update.Servers {
-		if previous[server.Id].isLive && !current[server.Id].isLive {
+		switch wasLive, isLive := previous[server.Id].isLive, current[server.Id].isLive; {
+		case wasLive && !isLive:
 			previous[server.Id].connection.Disconnect()
+		case isLive && !wasLive:
+			arrivals = append(arrivals, current[server.Id].connection)
+		}
+	}
+	if len(arrivals) > 0 && isConnectedToHalf(previous) {
+		for _, connection := range arrivals {
+			connection.StartDial()
 		}
 	}
 	return err
+}
+
+// isConnectedToHalf reports whether at least half of the live servers have a connection.
+func isConnectedToHalf(servers map[uint64]cachedServer) bool {
+	liveCount, connectedCount := 0, 0
+	for _, server := range servers {
+		if server.isLive {
+			liveCount++
+			if server.connection.IsConnected() {
+				connectedCount++
+			}
+		}
+	}
+	return 2*connectedCount >= liveCount
 }
 
 func (c *locationCache) newPollRequest() *pb.PollRoutesRequest {

@@ -261,3 +261,49 @@ func TestWatchOfAStaleServerMovesNoPoll(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsConnectToAReturningServerInAdvanceAndInTurn(t *testing.T) {
+	runWithCluster(t, []string{"b", "c", "d"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		const clientCount, returningID = 400, 4
+		cluster.putRows("a", "c")
+		tables := openPollingTables(t, cluster, clientCount)
+		cluster.fabric.CrashHost(getHostName(returningID))
+		cluster.recoverServer(returningID)
+		time.Sleep(time.Second)
+		for _, table := range tables {
+			for _, key := range []string{"a", "b", "c"} {
+				requireValue(t, table, key, key)
+			}
+		}
+		time.Sleep(time.Second)
+		countConnected := func() (count int) {
+			for _, table := range tables {
+				if table.client.router.cache.Load().servers[returningID].connection.IsConnected() {
+					count++
+				}
+			}
+			return count
+		}
+		require.Zero(t, countConnected())
+
+		cluster.startServer(returningID)
+		time.Sleep(clientCount / 4 * time.Millisecond)
+		require.InDelta(t, clientCount/4, countConnected(), clientCount/6)
+		time.Sleep(time.Second)
+		require.Equal(t, clientCount, countConnected())
+	})
+}
+
+func TestClientOfOneServerDoesNotConnectToAnAddedOne(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		for serverID := uint64(testServerCount + 1); serverID <= 12; serverID++ {
+			cluster.startServer(serverID)
+		}
+		table := openPollingTables(t, cluster, 1)[0]
+		cluster.startServer(13)
+		time.Sleep(time.Second)
+		added := table.client.router.cache.Load().servers[13]
+		require.True(t, added.isLive)
+		require.False(t, added.connection.IsConnected())
+	})
+}

@@ -91,6 +91,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Rolling upgrades](rolling-upgrade.md)
 - [One earlier release](one-earlier-release.md)
 - [A restart that clients do not notice](rolling-restart.md)
+- [Clients connect before a server's regions return](returning-servers.md)
 
 ## Network and clients
 

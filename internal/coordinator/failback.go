@@ -76,7 +76,7 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 		return nil
 	}
 	sample, err := b.sampler.fetchSample(ctx, target.Incarnation)
-	if err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed || sample.report.IsStopping {
+	if err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed || sample.report.IsStopping || sample.report.IsConnectingClients {
 		return nil //nolint:nilerr // It is still starting, or it has handed the regions over.
 	}
 	samples := map[uint64]*serverSample{}

@@ -41,6 +41,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	membershipDigest := membership.ComputeDigest(s.directory.ListServers())
 	report := &pb.ServerReport{
 		Incarnation:                 n.id,
+		IsConnectingClients:         !n.hasConnectedClients.Load(),
 		IsStopping:                  n.isStopping.Load(),
 		Impairment:                  cmp.Or(s.getImpairment(n), s.getLinkImpairment()),
 		OpenErrors:                  n.listOpenErrors(),

@@ -112,8 +112,12 @@ func (s *Snapshot) applyServers(delta *pb.CatalogDelta) {
 	}
 	s.servers, s.serverVersions = maps.Clone(s.servers), maps.Clone(s.serverVersions)
 	for _, server := range delta.Servers {
-		if old := s.servers[server.Id]; !server.Live || (old.GetLive() && old.Incarnation != server.Incarnation) {
+		old := s.servers[server.Id]
+		if !server.Live || (old.GetLive() && old.Incarnation != server.Incarnation) {
 			s.departureVersion = s.version
+		}
+		if server.Live && (!old.GetLive() || old.Incarnation != server.Incarnation) {
+			s.arrivalVersion = s.version
 		}
 		s.servers[server.Id], s.serverVersions[server.Id] = server, s.version
 	}

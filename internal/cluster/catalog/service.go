@@ -27,6 +27,11 @@ const (
 	// departureSpread is the time over which waiting polls report a clean stop. The stopping
 	// server redirects requests for longer than that.
 	departureSpread = 200 * time.Millisecond
+	// Standing polls report a new incarnation at a rate of one client per arrivalInterval, which is
+	// about the CPU time of a TLS handshake, and within MaxArrivalSpread. See journal/returning-servers.md.
+	arrivalInterval = time.Millisecond
+	// MaxArrivalSpread bounds the time until every polling client knows of a new incarnation.
+	MaxArrivalSpread = 10 * time.Second
 	// loadChunkCount chunks of a RangeMap answer one load.
 	loadChunkCount = 256
 )
@@ -58,6 +63,7 @@ type ServiceCounters struct{ LoadCount, PollCount uint64 }
 type Service struct {
 	config               ServiceConfig
 	loadCount, pollCount atomic.Uint64
+	waitingPollCount     atomic.Int64
 	orphans              orphanTracker
 }
 
@@ -145,11 +151,7 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 			oldestVersion = version
 		}
 	}
-	timeout := PollDuration
-	if request.IsStanding {
-		timeout = StandingPollDuration
-	}
-	snapshot := s.waitForFailover(ctx, oldestVersion, timeout)
+	snapshot := s.waitForFailover(ctx, request, oldestVersion)
 	routes := map[uint64][]byte{}
 	for tableID, version := range request.SinceVersions {
 		// A revoked right on one table must not stop the others from rerouting.
@@ -166,11 +168,18 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 // waitForFailover returns the current snapshot once a server has departed
 // after sinceVersion and every region has a live owner again, or a timeout ends.
 // The fence alone, and unrelated moves, end no poll: a client would have to
-// poll again.
-func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeout time.Duration) *Snapshot {
+// poll again. A standing poll also reports an arrival, so that the client
+// connects to that server before it has regions.
+func (s *Service) waitForFailover(ctx context.Context, request *pb.PollRoutesRequest, sinceVersion int64) *Snapshot {
+	s.waitingPollCount.Add(1)
+	defer s.waitingPollCount.Add(-1)
+	timeout := PollDuration
+	if request.IsStanding {
+		timeout = StandingPollDuration
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var batchTimeout <-chan time.Time
+	var batchTimeout, arrivalTimeout <-chan time.Time
 	for hasWaited := false; ; hasWaited = true {
 		snapshot := s.config.Replica.GetSnapshot()
 		if snapshot.HasFailureSince(sinceVersion) && s.orphans.isFullyAssigned(snapshot) {
@@ -186,8 +195,14 @@ func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeo
 		if snapshot.failoverVersion > sinceVersion && batchTimeout == nil {
 			batchTimeout = time.After(failoverBatchTimeout)
 		}
+		if request.IsStanding && request.ServersVersion != 0 && snapshot.arrivalVersion > request.ServersVersion && arrivalTimeout == nil {
+			clientCount := s.waitingPollCount.Load() * int64(len(snapshot.servers)) // Polls go to random servers.
+			arrivalTimeout = time.After(rand.N(min(time.Duration(clientCount)*arrivalInterval, MaxArrivalSpread) + 1))
+		}
 		select {
 		case <-snapshot.replaced:
+		case <-arrivalTimeout:
+			return snapshot
 		case <-batchTimeout:
 			return snapshot
 		case <-ctx.Done():

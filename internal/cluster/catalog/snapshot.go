@@ -32,6 +32,8 @@ type Snapshot struct {
 	// departureVersion is the last version at which an incarnation ended, and
 	// failoverVersion the last at which a recovery reassigned a region.
 	departureVersion, failoverVersion int64
+	// arrivalVersion is the last version at which an incarnation began.
+	arrivalVersion int64
 
 	// replaced is closed when the replica has a newer snapshot.
 	replaced chan struct{}

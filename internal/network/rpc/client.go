@@ -150,6 +150,20 @@ func (c *Client) getConnLocked() (*clientConn, error) {
 	return c.current, nil
 }
 
+// IsConnected reports whether the client has a connection, or is dialing one.
+func (c *Client) IsConnected() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current != nil && !c.current.hasFailed.Load()
+}
+
+// StartDial dials in the background, unless the client is connected or closed.
+func (c *Client) StartDial() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, _ = c.getConnLocked() // It fails only after Close.
+}
+
 // Connect waits for a connection, and returns a channel that is closed when
 // that connection is lost.
 func (c *Client) Connect(ctx context.Context) (lost <-chan struct{}, err error) {

@@ -1139,6 +1139,8 @@ type ServerReport struct {
 	IsReadOnly bool `protobuf:"varint,12,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// It is giving up its regions for a clean stop, and accepts no others.
 	IsStopping bool `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// Clients are still connecting to its new incarnation, so no region should move to it yet.
+	IsConnectingClients bool `protobuf:"varint,42,opt,name=is_connecting_clients,json=isConnectingClients,proto3" json:"is_connecting_clients,omitempty"`
 	// Size of the file system that has disk_free_bytes; zero if unknown.
 	DiskCapacityBytes uint64 `protobuf:"varint,14,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	// The segments of its log in fewer racks than possible.
@@ -1275,6 +1277,13 @@ func (x *ServerReport) GetIsReadOnly() bool {
 func (x *ServerReport) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
+	}
+	return false
+}
+
+func (x *ServerReport) GetIsConnectingClients() bool {
+	if x != nil {
+		return x.IsConnectingClients
 	}
 	return false
 }
@@ -1956,7 +1965,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xa6\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xda\n" +
 	"\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
@@ -1977,7 +1986,8 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\fis_read_only\x18\f \x01(\bR\n" +
 	"isReadOnly\x12\x1f\n" +
 	"\vis_stopping\x18\x0f \x01(\bR\n" +
-	"isStopping\x12.\n" +
+	"isStopping\x122\n" +
+	"\x15is_connecting_clients\x18* \x01(\bR\x13isConnectingClients\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x0e \x01(\x04R\x11diskCapacityBytes\x12?\n" +
 	"\x1crack_violation_segment_count\x18( \x01(\x04R\x19rackViolationSegmentCount\x12+\n" +
 	"\x11membership_digest\x18) \x01(\x04R\x10membershipDigest\x12F\n" +
