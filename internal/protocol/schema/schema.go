@@ -16,10 +16,12 @@ import (
 
 const (
 	// Attribute is the attribute of a table that holds the JSON of its Definition.
-	Attribute = "schema"
-	// MaxColumnCount and MaxDefinitionBytes bound a schema. PostgreSQL allows as many columns.
-	MaxColumnCount, MaxDefinitionBytes = 1600, 32 << 10
-	maxCachedCount                     = 256
+	Attribute = "regiondb.schema"
+	// MaxColumnCount is the limit of PostgreSQL.
+	MaxColumnCount = 1600
+	// MaxDefinitionBytes bounds the value of Attribute.
+	MaxDefinitionBytes = 32 << 10
+	maxCachedCount     = 256
 )
 
 // Definition is a schema as a user writes it.
