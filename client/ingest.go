@@ -112,14 +112,14 @@ func (i *ingestion) sendRows() error {
 		if order < 0 {
 			return fmt.Errorf("row %.64q follows row %.64q, expected ascending keys: %w", mutation.key, lastKey, ErrInvalid)
 		}
-		if err := errors.Join(row.ValidateKey(mutation.key), mutation.mutation.Validate()); err != nil {
+		if err := cmp.Or(row.ValidateKey(mutation.key), mutation.mutation.Validate()); err != nil {
 			return fmt.Errorf("row %.64q: %w", mutation.key, err)
 		}
 		if !mutation.id.IsZero() {
 			return fmt.Errorf("row %.64q has a request id, which an ingestion cannot honor; use Mutate or MutateBatch: %w", mutation.key, ErrInvalid)
 		}
 		lastKey = append(lastKey[:0], mutation.key...)
-		if bytes.Compare(lastKey, startKey) < 0 {
+		if len(startKey) > 0 && bytes.Compare(lastKey, startKey) < 0 {
 			continue
 		}
 		if order > 0 {

@@ -22,7 +22,9 @@ func NewMutation(key []byte) *Mutation { return &Mutation{key: key} }
 
 // Reset makes m a new mutation of the row with key, and keeps its memory.
 func (m *Mutation) Reset(key []byte) *Mutation {
-	*m = Mutation{key: key, names: m.names[:0], mutation: row.Mutation{Operations: m.mutation.Operations[:0]}}
+	names, operations := m.names[:0], m.mutation.Operations[:0]
+	*m = Mutation{}
+	m.key, m.names, m.mutation.Operations = key, names, operations
 	return m
 }
 
@@ -35,7 +37,8 @@ func (m *Mutation) Set(family, qualifier string, value []byte) *Mutation {
 // [ErrInvalid] if that is over 100 years ahead, or already expired under the family's TTL.
 // A family with MinVersions, or [Mutation.AllowExpiredCells], permits the latter.
 func (m *Mutation) SetAt(family, qualifier string, timestamp int64, value []byte) *Mutation {
-	return m.addOperation(family, qualifier, row.Operation{Kind: row.SetCell, Timestamp: timestamp, Value: value})
+	m.addOperation(row.SetCell, family, qualifier, timestamp).Value = value
+	return m
 }
 
 // AllowExpiredCells lets the SetAt and AddToCell calls that follow it have a timestamp that is
@@ -53,35 +56,40 @@ func (m *Mutation) DeleteColumn(family, qualifier string) *Mutation {
 // DeleteVersions deletes a column's versions in [startTimestamp, endTimestamp).
 // A zero endTimestamp is unbounded.
 func (m *Mutation) DeleteVersions(family, qualifier string, startTimestamp, endTimestamp int64) *Mutation {
-	timeRange := row.TimeRange{Start: startTimestamp, End: endTimestamp}
-	return m.addOperation(family, qualifier, row.Operation{Kind: row.DeleteColumn, TimeRange: timeRange})
+	m.addOperation(row.DeleteColumn, family, qualifier, 0).TimeRange = row.TimeRange{Start: startTimestamp, End: endTimestamp}
+	return m
 }
 
 // DeleteFamily deletes every column of a family.
 func (m *Mutation) DeleteFamily(family string) *Mutation {
-	return m.addOperation(family, "", row.Operation{Kind: row.DeleteFamily})
+	m.addOperation(row.DeleteFamily, family, "", 0)
+	return m
 }
 
 // DeleteRow deletes every column.
 func (m *Mutation) DeleteRow() *Mutation {
-	return m.addOperation("", "", row.Operation{Kind: row.DeleteRow})
+	m.addOperation(row.DeleteRow, "", "", 0)
+	return m
 }
 
 // Increment adds delta to a column that holds a 64-bit big-endian integer. An
 // absent column counts as zero.
 func (m *Mutation) Increment(family, qualifier string, delta int64) *Mutation {
-	return m.addOperation(family, qualifier, row.Operation{Kind: row.Increment, Amount: delta})
+	m.addOperation(row.Increment, family, qualifier, 0).Amount = delta
+	return m
 }
 
 // Append appends suffix to the newest value of a column.
 func (m *Mutation) Append(family, qualifier string, suffix []byte) *Mutation {
-	return m.addOperation(family, qualifier, row.Operation{Kind: row.Append, Value: suffix})
+	m.addOperation(row.Append, family, qualifier, 0).Value = suffix
+	return m
 }
 
 // AddToCell combines input with the version at timestamp, in Unix microseconds, by the
 // family's [Aggregator]. If that version is absent, its value becomes input.
 func (m *Mutation) AddToCell(family, qualifier string, timestamp, input int64) *Mutation {
-	return m.addOperation(family, qualifier, row.Operation{Kind: row.AddToCell, Timestamp: timestamp, Amount: input})
+	m.addOperation(row.AddToCell, family, qualifier, timestamp).Amount = input
+	return m
 }
 
 // If makes the mutation a check-and-mutate. The operations added before Else
@@ -107,17 +115,20 @@ func (m *Mutation) WithRequestID(id RequestID) *Mutation {
 	return m
 }
 
-func (m *Mutation) addOperation(family, qualifier string, operation row.Operation) *Mutation {
-	start := len(m.names)
+// addOperation returns the new operation, whose fields are set in place: a copy of a struct that was
+// just written field by field waits for those stores.
+func (m *Mutation) addOperation(kind row.OperationKind, family, qualifier string, timestamp int64) *row.Operation {
+	operations := &m.mutation.Operations
+	if m.isInElse {
+		operations = &m.mutation.ElseOperations
+	}
+	*operations = append(*operations, row.Operation{})
+	operation, start := &(*operations)[len(*operations)-1], len(m.names)
 	m.names = append(append(m.names, family...), qualifier...)
+	operation.Kind, operation.Timestamp = kind, timestamp
 	operation.Family, operation.Qualifier = m.names[start:start+len(family)], m.names[start+len(family):]
 	operation.RefusesExpired = !m.allowsExpired && operation.HasExplicitTimestamp()
-	if m.isInElse {
-		m.mutation.ElseOperations = append(m.mutation.ElseOperations, operation)
-	} else {
-		m.mutation.Operations = append(m.mutation.Operations, operation)
-	}
-	return m
+	return operation
 }
 
 // Condition is a predicate on the current row, for [Mutation.If].

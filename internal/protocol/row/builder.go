@@ -221,7 +221,7 @@ func (b *Builder) Build(key []byte, delta *Delta) {
 		data = b.cells[index].appendEncoding(data, minTimestamp, &flags)
 	}
 	b.data = data
-	delta.Row = Row{Key: key, Layout: b.layout, MinTimestamp: minTimestamp, Data: data}
+	delta.Key, delta.Layout, delta.MinTimestamp, delta.Data = key, b.layout, minTimestamp, data
 	delta.Flags, delta.Tombstones, delta.Fragments = flags, b.tombstones, nil
 }
 

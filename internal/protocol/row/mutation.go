@@ -205,7 +205,8 @@ const OperationBytes = 256
 func (m *Mutation) DecodeCharged(input []byte, memory *admission.Reservation) ([]byte, error) {
 	decoder := NewDecoder(input)
 	header := decoder.ReadUvarint()
-	m.Condition, m.Flags = Condition{Kind: ConditionKind(header)}, MutationFlags(header>>mutationFlagsShift)
+	m.Condition = Condition{}
+	m.Condition.Kind, m.Flags = ConditionKind(header), MutationFlags(header>>mutationFlagsShift)
 	if m.Condition.Kind != ConditionNone {
 		m.Condition.Family, m.Condition.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
 		m.Condition.Value = decoder.ReadBytes()
@@ -230,10 +231,12 @@ func (d *Decoder) readOperations(operations []Operation, memory *admission.Reser
 	if err := memory.Charge(count * OperationBytes); err != nil {
 		return operations, err
 	}
-	operations = slices.Grow(operations, count)
-	for range count {
-		kind := OperationKind(d.ReadUvarint())
-		operation := Operation{Kind: kind &^ timestampFlag, Family: d.ReadBytes(), Qualifier: d.ReadBytes()}
+	operations = slices.Grow(operations, count)[:count]
+	for index := range operations {
+		// The fields are set in place: a copy of a struct that was just written field by field waits for those stores.
+		operation, kind := &operations[index], OperationKind(d.ReadUvarint())
+		*operation = Operation{}
+		operation.Kind, operation.Family, operation.Qualifier = kind&^timestampFlag, d.ReadBytes(), d.ReadBytes()
 		switch operation.Kind {
 		case SetCell:
 			operation.Timestamp, operation.Value = d.ReadInt64()+ServerTimestamp, d.ReadBytes()
@@ -247,7 +250,6 @@ func (d *Decoder) readOperations(operations []Operation, memory *admission.Reser
 			operation.Timestamp, operation.Amount = d.ReadInt64(), d.ReadInt64()
 		}
 		*operation.getTimestampFlag() = kind&timestampFlag != 0
-		operations = append(operations, operation)
 	}
 	return operations, nil
 }

@@ -9,20 +9,29 @@ func (m *Mutation) Validate() error {
 	if err := m.validateCondition(); err != nil {
 		return err
 	}
-	size := len(m.Condition.Qualifier) + len(m.Condition.Value)
-	for _, operations := range [][]Operation{m.Operations, m.ElseOperations} {
-		if err := validateSize("operation count", len(operations), 0, MaxOperationCount); err != nil {
-			return err
-		}
-		for index := range operations {
-			operation := &operations[index]
-			if err := operation.validateFields(); err != nil {
-				return fmt.Errorf("operation %d: %w", index, err)
-			}
-			size += len(operation.Family) + len(operation.Qualifier) + len(operation.Value)
-		}
+	size, err := validateOperations(m.Operations, len(m.Condition.Qualifier)+len(m.Condition.Value))
+	if err == nil && len(m.ElseOperations) > 0 {
+		size, err = validateOperations(m.ElseOperations, size)
+	}
+	if err != nil {
+		return err
 	}
 	return validateSize("mutation size in bytes", size, 0, MaxMutationBytes)
+}
+
+// validateOperations adds the bytes of operations to size.
+func validateOperations(operations []Operation, size int) (int, error) {
+	if err := validateSize("operation count", len(operations), 0, MaxOperationCount); err != nil {
+		return 0, err
+	}
+	for index := range operations {
+		operation := &operations[index]
+		if err := operation.validateFields(); err != nil {
+			return 0, fmt.Errorf("operation %d: %w", index, err)
+		}
+		size += len(operation.Family) + len(operation.Qualifier) + len(operation.Value)
+	}
+	return size, nil
 }
 
 func (m *Mutation) validateCondition() error {

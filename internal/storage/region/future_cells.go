@@ -66,7 +66,7 @@ func (i *Ingestion) AnnounceDeletion(deletedRanges []row.Range) {
 
 // raiseTimestamps returns the operations of mutation, above the future cells of the ingestion's beginning.
 func (i *Ingestion) raiseTimestamps(mutation *row.Mutation) ([]row.Operation, error) {
-	now, engine := i.beginTime, i.region.engine
+	now, engine := &i.beginTime, i.region.engine
 	if !resolve.MayFollowFutureVersion(mutation, now.CellTimestamp, i.maxStoredTimestamp) {
 		return mutation.Operations, nil
 	}

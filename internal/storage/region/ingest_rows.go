@@ -84,7 +84,7 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 	if err := checkMutatedFamilies(i.schema, mutation); err != nil {
 		return nil, err
 	}
-	if err := checkTimestamps(i.schema, mutation, i.beginTime); err != nil {
+	if err := checkTimestamps(i.schema, mutation, &i.beginTime); err != nil {
 		return nil, err
 	}
 	operations, err := i.raiseTimestamps(mutation)

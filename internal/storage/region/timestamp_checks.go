@@ -11,7 +11,7 @@ import (
 
 // checkTimestamps refuses a caller's timestamp that is too fine for the table, that would
 // hide every later write, or that no read would return. The families must be in schema.
-func checkTimestamps(schema *pb.Schema, mutation *row.Mutation, now regionclock.WriteTime) error {
+func checkTimestamps(schema *pb.Schema, mutation *row.Mutation, now *regionclock.WriteTime) error {
 	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := range operations {
 			if operation := &operations[index]; operation.HasExplicitTimestamp() {
@@ -24,7 +24,7 @@ func checkTimestamps(schema *pb.Schema, mutation *row.Mutation, now regionclock.
 	return nil
 }
 
-func checkTimestamp(schema *pb.Schema, operation *row.Operation, now regionclock.WriteTime) error {
+func checkTimestamp(schema *pb.Schema, operation *row.Operation, now *regionclock.WriteTime) error {
 	timestamp := operation.Timestamp
 	if !now.IsReplay {
 		if err := row.CheckTimestampLead(timestamp, now.ClusterTime); err != nil {
@@ -34,9 +34,12 @@ func checkTimestamp(schema *pb.Schema, operation *row.Operation, now regionclock
 	if !now.IsReplay && now.Granularity > 1 && timestamp%now.Granularity != 0 {
 		return fmt.Errorf("timestamp is %d, expected a multiple of the table's granularity of %d microseconds: %w", timestamp, now.Granularity, ErrInvalid)
 	}
-	family, expiryTime := schema.FindFamily(operation.Family), now.GetExpiryTime()
-	switch ttl := family.TtlMicroseconds; {
-	case ttl == 0 || timestamp >= expiryTime-ttl:
+	family := schema.FindFamily(operation.Family)
+	if family.TtlMicroseconds == 0 {
+		return nil
+	}
+	switch ttl, expiryTime := family.TtlMicroseconds, now.GetExpiryTime(); {
+	case timestamp >= expiryTime-ttl:
 	case regionclock.IsInFuture(expiryTime, now.ClusterTime) && timestamp >= now.ClusterTime-ttl:
 		if now.IsCopy {
 			return fmt.Errorf("a cell with timestamp=%d would expire at once, until the copy's region has reset its TTL clock: %w", timestamp, ErrUnavailable)

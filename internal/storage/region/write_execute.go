@@ -97,7 +97,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if err := checkMutatedFamilies(set.schema, executed.mutation); err != nil {
 		return err
 	}
-	if err := checkTimestamps(set.schema, executed.mutation, now); err != nil {
+	if err := checkTimestamps(set.schema, executed.mutation, &now); err != nil {
 		return err
 	}
 	needsRead := r.milliseconds.needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||

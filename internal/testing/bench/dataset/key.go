@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
@@ -119,14 +118,14 @@ func ParseMeter(key []byte) (meter int, isValid bool) {
 	return parseDigits(key[:digitCount])
 }
 
+// appendDigits converts the last eight digits in parallel, within one word.
 func appendDigits(buffer []byte, number int) []byte {
-	start := len(buffer)
-	buffer = slices.Grow(buffer, digitCount)[:start+digitCount]
-	for index := start + digitCount - 1; index >= start; index-- {
-		buffer[index] = byte('0' + number%10)
-		number /= 10
-	}
-	return buffer
+	high, word := byte(uint64(number)/100_000_000%100), uint64(number)%100_000_000
+	word = word/10_000 | word%10_000<<32
+	hundreds := word * 10_486 >> 20 & 0x0000007f0000007f
+	word = hundreds | (word-100*hundreds)<<16
+	tens := word * 103 >> 10 & 0x000f000f000f000f
+	return binary.LittleEndian.AppendUint64(append(buffer, '0'+high/10, '0'+high%10), tens|(word-10*tens)<<8|0x3030303030303030)
 }
 
 // parseDigits converts the last eight digits in parallel, within one word.

@@ -33,13 +33,18 @@ type Values struct {
 }
 
 // GetValues returns the values of a row.
-func (d *Dataset) GetValues(row Row) Values {
-	meterHash := Hash(d.seed, uint64(row.Meter))
-	values := Values{meterHash: meterHash, rowHash: Hash(meterHash, uint64(row.Reading)), valueBytes: d.ValueBytes, isDecimal: d.isDecimal}
-	if row.Reading != Status {
-		values.reading = uint64(row.Reading)
-	}
+func (d *Dataset) GetValues(row Row) (values Values) {
+	values.meterHash, values.valueBytes, values.isDecimal = Hash(d.seed, uint64(row.Meter)), d.ValueBytes, d.isDecimal
+	values.SetReading(row.Reading)
 	return values
+}
+
+// SetReading selects another row of the same meter.
+func (v *Values) SetReading(reading int) {
+	v.rowHash, v.reading = Hash(v.meterHash, uint64(reading)), uint64(reading)
+	if reading == Status {
+		v.reading = 0
+	}
 }
 
 // IsFirstVersion reports whether cells are all the columns of row, in order, with
@@ -94,6 +99,9 @@ func (v *Values) getMeasurement(column, offset int) uint64 {
 func (v *Values) Append(buffer []byte, column int, writeCounter uint32) []byte {
 	if v.isDecimal {
 		return v.appendDecimal(buffer, column, writeCounter)
+	}
+	if v.valueBytes == wordBytes {
+		return binary.BigEndian.AppendUint64(buffer, v.getMeasurement(column, 0)+uint64(writeCounter))
 	}
 	for offset := 0; offset < v.valueBytes; offset += wordBytes {
 		var word [wordBytes]byte

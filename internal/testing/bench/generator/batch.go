@@ -30,22 +30,27 @@ func (b *batch) reset() {
 
 // addWrite adds one mutation for each row of the write.
 func (b *batch) addWrite(write oracle.Write) {
+	values := b.dataset.GetValues(write.First)
 	for offset := range write.RowCount {
 		row := dataset.Row{Meter: write.First.Meter, Reading: write.First.Reading + offset}
 		start := len(b.bytes)
 		b.bytes = b.dataset.AppendKey(b.bytes, row)
-		key, firstCell, values := b.bytes[start:], len(b.cells), b.dataset.GetValues(row)
+		key, firstCell := b.bytes[start:], len(b.cells)
+		values.SetReading(row.Reading)
+		// The fields are set in place: a copy of a struct that was just written field by field waits for those stores.
 		for column, qualifier := range b.dataset.Qualifiers {
 			if write.Columns.Contains(column, b.dataset.Columns) {
 				start = len(b.bytes)
-				b.bytes = values.Append(b.bytes, column, write.Counter)
-				b.cells = append(b.cells, driver.Cell{Qualifier: qualifier, Value: b.bytes[start:]})
+				b.bytes, b.cells = values.Append(b.bytes, column, write.Counter), append(b.cells, driver.Cell{})
+				cell := &b.cells[len(b.cells)-1]
+				cell.Qualifier, cell.Value = qualifier, b.bytes[start:]
 			}
 		}
-		mutation := driver.Mutation{Key: key, Cells: b.cells[firstCell:]}
+		b.mutations = append(b.mutations, driver.Mutation{})
+		mutation := &b.mutations[len(b.mutations)-1]
+		mutation.Key, mutation.Cells = key, b.cells[firstCell:]
 		if step := b.history; step != nil { // A status row is as old as the step's last reading.
 			mutation.Timestamp = b.dataset.GetTimestamp(min(row.Reading, step.FirstReading+step.ReadingCount-1))
 		}
-		b.mutations = append(b.mutations, mutation)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
@@ -45,7 +46,7 @@ func (g *Generator) iterateSortedRows(step *LoadStep, meters dataset.MeterRange)
 		yieldWrite := func(write oracle.Write) bool {
 			rows.reset()
 			rows.addWrite(write)
-			return yield(rows.mutations[0])
+			return !slices.ContainsFunc(rows.mutations, func(mutation driver.Mutation) bool { return !yield(mutation) })
 		}
 		for meter := meters.Start; meter < meters.End; meter++ {
 			if !g.yieldFirstVersions(step, meter, step.FirstReading, yieldWrite) {

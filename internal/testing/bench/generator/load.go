@@ -12,8 +12,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 )
 
-// loadBatchBytes is the size of keys and values at which a batch is sent.
-const loadBatchBytes = 128 << 10
+// A batch is sent at loadBatchBytes of keys and values, which are generated loadWriteBytes at a time.
+const loadBatchBytes, loadWriteBytes = 128 << 10, 2 << 10
 
 // LoadStep is the data that goes into one file of each region it covers.
 type LoadStep struct {
@@ -56,7 +56,7 @@ func (g *Generator) LoadRows(ctx context.Context, step LoadStep) error {
 	})
 }
 
-// iterateLoadWrites records and yields a meter's single-row writes in a step.
+// iterateLoadWrites records and yields a meter's writes in a step.
 func (g *Generator) iterateLoadWrites(step *LoadStep, meter int) iter.Seq[oracle.Write] {
 	return func(yield func(oracle.Write) bool) {
 		firstReading := g.oracle.Preload(meter, step.ReadingCount)
@@ -69,15 +69,16 @@ func (g *Generator) iterateLoadWrites(step *LoadStep, meter int) iter.Seq[oracle
 
 // yieldFirstVersions yields the rows that a step creates for a meter, in key order.
 func (g *Generator) yieldFirstVersions(step *LoadStep, meter, firstReading int, yield func(oracle.Write) bool) bool {
-	yieldRow := func(reading int) bool {
-		return yield(oracle.Write{First: dataset.Row{Meter: meter, Reading: reading}, RowCount: 1, Columns: g.getAllColumns()})
+	yieldRows := func(reading, rowCount int) bool {
+		return yield(oracle.Write{First: dataset.Row{Meter: meter, Reading: reading}, RowCount: rowCount, Columns: g.getAllColumns()})
 	}
-	for reading := firstReading; reading < firstReading+step.ReadingCount; reading++ {
-		if !yieldRow(reading) {
+	maxRowCount := max(1, loadWriteBytes/g.dataset.GetRowBytes(g.dataset.Columns))
+	for reading, end := firstReading, firstReading+step.ReadingCount; reading < end; reading += maxRowCount {
+		if !yieldRows(reading, min(maxRowCount, end-reading)) {
 			return false
 		}
 	}
-	return step.StatusModulus == 0 || meter%step.StatusModulus != step.Number%step.StatusModulus || yieldRow(dataset.Status)
+	return step.StatusModulus == 0 || meter%step.StatusModulus != step.Number%step.StatusModulus || yieldRows(dataset.Status, 1)
 }
 
 func (g *Generator) yieldBacklogWrites(step *LoadStep, meter, readingCount int, yield func(oracle.Write) bool) bool {

@@ -64,7 +64,8 @@ func (s *scratch) buildMutation(index int, source driver.Mutation) *client.Mutat
 		timestamp = source.Timestamp
 		mutation.AllowExpiredCells() // A history may be longer than the TTL.
 	}
-	for _, cell := range source.Cells {
+	for index := range source.Cells {
+		cell := &source.Cells[index]
 		mutation.SetAt(family, string(cell.Qualifier), timestamp, cell.Value)
 	}
 	return mutation
