@@ -1,11 +1,15 @@
 package memtable
 
-import "sync/atomic"
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+)
 
 const minSlotCount = 16
 
-// hashIndex finds a key's node in about one cache miss, where the skiplist takes
-// a dozen. It uses open addressing; a slot holds 32 bits of the key's hash above
+// hashIndex finds a key's node in about one cache miss, where the tree takes
+// several. It uses open addressing; a slot holds 32 bits of the key's hash above
 // the node's address. One goroutine adds, and readers take no lock.
 type hashIndex struct {
 	slots     atomic.Pointer[[]atomic.Uint64]
@@ -13,31 +17,48 @@ type hashIndex struct {
 	sizeBytes int64
 }
 
-// findNode returns the node of key in rows, or nil.
-func (h *hashIndex) findNode(rows *skiplist, key []byte, keyHash uint64) *node {
-	current := h.slots.Load()
-	if current == nil {
+func (h *hashIndex) getSlots() []atomic.Uint64 {
+	if current := h.slots.Load(); current != nil {
+		return *current
+	}
+	return nil
+}
+
+// findNode returns the node of key, or nil.
+func (h *hashIndex) findNode(nodes *arena, key []byte, keyHash uint64) *node {
+	slots, tag := h.getSlots(), keyHash>>32
+	if slots == nil {
 		return nil
 	}
-	slots, tag := *current, keyHash>>32
 	for index := tag; ; index++ {
 		slot := slots[index&uint64(len(slots)-1)].Load()
 		if slot == 0 {
 			return nil
 		}
 		if slot>>32 == tag {
-			if candidate := rows.getNode(address(slot)); string(candidate.getKey()) == string(key) {
+			nodes.prefetchNode(address(slot), usualRowBytes)
+			if candidate := nodes.getNode(address(slot)); string(candidate.getKey()) == string(key) {
 				return candidate
 			}
 		}
 	}
 }
 
-func (h *hashIndex) addNode(keyHash uint64, location address) {
-	var slots []atomic.Uint64
-	if current := h.slots.Load(); current != nil {
-		slots = *current
+// sampleNodes returns the nodes in up to maxSlotCount slots, a power of two. They are a uniform
+// sample, in which each stands for keysPerNode keys.
+func (h *hashIndex) sampleNodes(nodes *arena, maxSlotCount int) (sample []*node, keysPerNode uint64) {
+	slots := h.getSlots()
+	for index := range min(len(slots), maxSlotCount) {
+		if slot := slots[index].Load(); slot != 0 {
+			sample = append(sample, nodes.getNode(address(slot)))
+		}
 	}
+	slices.SortFunc(sample, func(a, b *node) int { return bytes.Compare(a.getKey(), b.getKey()) })
+	return sample, uint64(max(1, len(slots)/maxSlotCount))
+}
+
+func (h *hashIndex) addNode(keyHash uint64, location address) {
+	slots := h.getSlots()
 	h.usedCount++
 	if 3*h.usedCount > 2*len(slots) {
 		grown := make([]atomic.Uint64, max(2*len(slots), minSlotCount))

@@ -49,10 +49,9 @@ type layoutReference struct {
 // Memtable is a sorted set of row deltas and range tombstones. The zero
 // Memtable is empty and has allocated nothing.
 type Memtable struct {
-	rows  skiplist
-	index hashIndex
-	// versions is apart from the keys, so that a search touches less memory.
-	versions        arena
+	arena           arena
+	rows            tree
+	index           hashIndex
 	rangeTombstones atomic.Pointer[rangeTombstones]
 	// maxTimestamp and math.MaxInt64-minTimestampComplement bound the timestamps of all cells.
 	maxTimestamp, minTimestampComplement atomic.Int64
@@ -68,20 +67,20 @@ type Memtable struct {
 
 // GetSize returns the allocated bytes. Only the writer may call it.
 func (m *Memtable) GetSize() int64 {
-	return m.rows.arena.sizeBytes + int64(8*len(m.rows.hints.slots)) + m.index.sizeBytes + m.versions.sizeBytes + m.rangeTombstoneBytes
+	return m.arena.sizeBytes + m.rows.sizeBytes + m.index.sizeBytes + m.rangeTombstoneBytes
 }
-
-// FindMiddleKey returns a key that about halves the keys, or nil if none does.
-func (m *Memtable) FindMiddleKey() []byte { return m.rows.findMiddleKey() }
 
 // Put copies delta into the memtable as the write at timestamp. delta must
 // not be a result of combiner.
 func (m *Memtable) Put(delta *row.Delta, timestamp int64, retention merge.Retention, combiner *merge.Combiner) {
 	m.includeTimestamps(delta)
 	keyHash := merge.HashKey(delta.Key)
-	existing := m.index.findNode(&m.rows, delta.Key, keyHash)
+	existing := m.index.findNode(&m.arena, delta.Key, keyHash)
 	if existing == nil {
-		m.index.addNode(keyHash, m.rows.insertKey(delta.Key, m.addVersion(delta, timestamp, 0, 0)))
+		location := m.arena.addNode(delta.Key)
+		m.arena.getNode(location).newestVersion.Store(uint32(m.addVersion(delta, timestamp, 0, 0)))
+		m.rows.insertNode(&m.arena, location)
+		m.index.addNode(keyHash, location)
 		return
 	}
 	previous := address(existing.newestVersion.Load())
@@ -135,7 +134,7 @@ func (m *Memtable) DeleteRange(keys row.Range, timestamp int64) {
 
 func (m *Memtable) addVersion(delta *row.Delta, timestamp int64, previous, base address) address {
 	layout := m.internLayout(delta.Layout)
-	location, memory := m.versions.allocateBytes(versionBytes + len(delta.Data) + len(delta.Tombstones))
+	location, memory := m.arena.allocateBytes(versionBytes + len(delta.Data) + len(delta.Tombstones))
 	*m.getVersion(location) = version{
 		timestamp: timestamp, minTimestamp: delta.MinTimestamp, previous: previous, base: base, layout: layout,
 		dataLength: uint32(len(delta.Data)), tombstonesLength: uint32(len(delta.Tombstones)), flags: delta.Flags,
@@ -149,7 +148,7 @@ func (m *Memtable) getVersion(location address) *version {
 	if location == 0 {
 		return nil
 	}
-	return (*version)(m.versions.getPointer(location))
+	return (*version)(m.arena.getPointer(location))
 }
 
 func (m *Memtable) decodeVersion(source *version, key []byte, delta *row.Delta) {
@@ -167,7 +166,7 @@ func (m *Memtable) internLayout(layout []byte) layoutReference {
 	if len(layout) == 0 {
 		return layoutReference{}
 	}
-	location, memory := m.versions.allocateBytes(len(layout))
+	location, memory := m.arena.allocateBytes(len(layout))
 	copy(memory, layout)
 	added := layoutReference{location, uint32(len(layout))}
 	m.layouts[m.nextLayoutIndex] = added
@@ -179,5 +178,5 @@ func (m *Memtable) getLayout(layout layoutReference) []byte {
 	if layout.length == 0 {
 		return nil
 	}
-	return m.versions.getBytes(layout.location)[:layout.length:layout.length]
+	return m.arena.getBytes(layout.location)[:layout.length:layout.length]
 }

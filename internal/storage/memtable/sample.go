@@ -5,8 +5,8 @@ import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 // SampleKeys divides the rows of keys into sections of random size. The result refers
 // to the memtable's memory.
 func (m *Memtable) SampleKeys(keys row.Range) (samples []row.KeySample) {
-	const minSampleCount = 1024 // The standard error of the total is then about 3%.
-	nodes, keysPerNode := m.rows.sampleNodes(minSampleCount)
+	const slotCount = 4096 // The standard error of a large part is then below 3%.
+	nodes, keysPerNode := m.index.sampleNodes(&m.arena, slotCount)
 	for _, sampled := range nodes {
 		sample := row.KeySample{EndKey: sampled.getKey()}
 		if !keys.Contains(sample.EndKey) {
@@ -20,4 +20,14 @@ func (m *Memtable) SampleKeys(keys row.Range) (samples []row.KeySample) {
 		samples = append(samples, sample)
 	}
 	return samples
+}
+
+// FindMiddleKey returns a key that about halves the keys, or nil if none does.
+func (m *Memtable) FindMiddleKey() []byte {
+	const slotCount = 512
+	nodes, _ := m.index.sampleNodes(&m.arena, slotCount)
+	if len(nodes) < 2 {
+		return nil
+	}
+	return nodes[len(nodes)/2].getKey()
 }

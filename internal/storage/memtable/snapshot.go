@@ -45,7 +45,7 @@ func (s *Snapshot) GetResidentFilter() merge.Filter { return nil }
 
 // GetScanProperties implements merge.Source.
 func (s *Snapshot) GetScanProperties(_ *merge.Request, properties *merge.ScanProperties) error {
-	properties.RangeTombstones, properties.HasNoRows = s.rangeTombstones.getRanges(), s.table.rows.head.Load() == 0
+	properties.RangeTombstones, properties.HasNoRows = s.rangeTombstones.getRanges(), s.table.rows.root.Load() == nil
 	properties.Timestamps = merge.TimestampBounds{Min: math.MaxInt64 - s.table.minTimestampComplement.Load(), Max: s.table.maxTimestamp.Load()}
 	return nil
 }
@@ -57,7 +57,7 @@ func (s *Snapshot) NewIterator(request *merge.Request) merge.Iterator {
 }
 
 func (s *Snapshot) findNode(request *merge.Request) *node {
-	return s.table.index.findNode(&s.table.rows, request.Key, request.KeyHash)
+	return s.table.index.findNode(&s.table.arena, request.Key, request.KeyHash)
 }
 
 // findVersion returns the version of owner at the read point, or nil.
@@ -83,22 +83,22 @@ func (s *Snapshot) appendChain(deltas []row.Delta, key []byte, first *version) [
 type iterator struct {
 	snapshot          *Snapshot
 	isReverse, isLong bool
-	node              *node
-	version           *version
-	delta             row.Delta
+	// node is nil at the end, and otherwise that of position.
+	node     *node
+	position position
+	version  *version
+	delta    row.Delta
 }
 
 func (i *iterator) Seek(key []byte) (*row.Delta, error) {
-	rows := &i.snapshot.table.rows
-	switch {
-	case i.isReverse && len(key) == 0:
-		i.node, _ = rows.findNeighbors(nil, nil)
+	switch i.node = nil; {
+	case i.snapshot.table.rows.root.Load() == nil:
+	case len(key) > 0:
+		i.seekLeaf(bound{key: key})
 	case i.isReverse:
-		i.node, _ = rows.findNeighbors(key, nil)
-	case len(key) == 0:
-		_, i.node = rows.findNeighbors([]byte{}, nil)
+		i.seekLeaf(bound{})
 	default:
-		_, i.node = rows.findNeighbors(key, nil)
+		i.seekLeaf(bound{[]byte{}, true})
 	}
 	return i.loadVisible(), nil
 }
@@ -114,14 +114,44 @@ func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
 
 func (i *iterator) Close() { *i = iterator{} }
 
-func (i *iterator) advanceNode() {
-	if i.node.height > segmentLevel && i.isLong {
-		i.snapshot.table.prefetchSegment(i.node, i.isReverse)
+// seekLeaf moves to the first key beyond limit, or in reverse to the last one within it.
+func (i *iterator) seekLeaf(limit bound) {
+	table, found := i.snapshot.table, &i.position
+	if i.isReverse {
+		table.rows.findLast(&table.arena, limit, found)
+	} else if !table.rows.findNext(&table.arena, limit, found) {
+		i.node = nil
+		return
 	}
-	if rows := &i.snapshot.table.rows; i.isReverse {
-		i.node = rows.getPrevious(i.node)
-	} else {
-		i.node = rows.getNext(i.node, 0)
+	// Rows lie in memory in the order of their arrival, so each would be a cache miss.
+	slots := found.slots[found.rank : found.rank+1]
+	if i.isLong && i.isReverse {
+		slots = found.slots[:found.rank+1]
+	} else if i.isLong {
+		slots = found.slots[found.rank:found.count]
+	}
+	for _, slot := range slots {
+		table.arena.prefetchNode(found.page.nodes[slot], usualRowBytes)
+	}
+	i.loadNode()
+}
+
+func (i *iterator) loadNode() {
+	if i.node = i.snapshot.table.arena.getNode(i.position.getNode()); i.node.keyLength == 0 {
+		i.node = nil
+	}
+}
+
+func (i *iterator) advanceNode() {
+	switch current := &i.position; {
+	case i.isReverse && current.rank > 0:
+		current.rank--
+		i.loadNode()
+	case !i.isReverse && current.rank+1 < current.count:
+		current.rank++
+		i.loadNode()
+	default:
+		i.seekLeaf(bound{i.node.getKey(), !i.isReverse})
 	}
 }
 

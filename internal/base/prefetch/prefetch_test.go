@@ -1,0 +1,21 @@
+package prefetch
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestSpanCoversEveryLineAndSurvivesItsMemory(t *testing.T) {
+	memory, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_ANON|unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	whole, part := GetSliceSpan(memory), GetSliceSpan(memory[lineBytes+60:][:5])
+	require.Equal(t, Span{whole.start + lineBytes, whole.start + 2*lineBytes + 1}, part)
+	require.Equal(t, Span{whole.start, whole.start + 3}, GetObjectSpan(&memory[2]))
+	require.Zero(t, GetObjectSpan[int](nil))
+	require.Zero(t, GetSliceSpan(memory[3:3]))
+	require.NoError(t, unix.Munmap(memory))
+	require.NotPanics(t, func() { LoadSpans([]Span{whole, part, {}}) })
+}

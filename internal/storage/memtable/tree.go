@@ -1,0 +1,137 @@
+package memtable
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
+)
+
+// tree is a B+ tree of nodes, for one writer and readers that take no lock. A search waits for
+// about one cache miss a level. Its least key is the empty one, which no row has.
+//
+// A full page is replaced by two new ones. A reader that still has it finds every key that was
+// inserted before the reader began.
+type tree struct {
+	root      atomic.Pointer[page] // nil until the first insertion
+	sizeBytes int64
+}
+
+// bound selects the keys below key, or with isInclusive up to it. A nil key is above every key.
+type bound struct {
+	key         []byte
+	isInclusive bool
+}
+
+func (b bound) containsKey(key []byte) bool {
+	comparison := bytes.Compare(key, b.key)
+	return comparison < 0 || comparison == 0 && b.isInclusive
+}
+
+// position is a key of a page.
+type position struct {
+	page *page
+	order
+	rank int
+}
+
+func (p *position) getNode() address { return p.page.nodes[p.slots[p.rank]] }
+
+// findLast selects the last key of p.page within limit, which has one. It returns that key's child, if any.
+func (p *position) findLast(nodes *arena, limit bound) (child *page) {
+	for {
+		p.page.loadOrder(&p.order)
+		if p.rank = p.page.countKeys(nodes, &p.order, limit) - 1; p.page.level == 0 {
+			return nil
+		}
+		// A child shrinks only after the order has received the other half.
+		if child = p.page.getChild(p.slots[p.rank]).Load(); p.page.hasOrder(&p.order) {
+			prefetch.NewSpan(unsafe.Pointer(child), getPageBytes(p.page.level-1)).Load()
+			return child
+		}
+	}
+}
+
+// findLast selects the last key within limit, which must contain the empty key. It returns the
+// least key of a following leaf, or zero. The tree must have a root.
+func (t *tree) findLast(nodes *arena, limit bound, found *position) (fence address) {
+	found.page = t.root.Load()
+	prefetch.NewSpan(unsafe.Pointer(found.page), getPageBytes(1)).Load()
+	for child := found.findLast(nodes, limit); child != nil; child = found.findLast(nodes, limit) {
+		if found.rank+1 < found.count {
+			fence = found.page.nodes[found.slots[found.rank+1]]
+		}
+		found.page = child
+	}
+	return fence
+}
+
+// findNext selects the first key beyond limit, as for findLast, and reports whether there is one.
+func (t *tree) findNext(nodes *arena, limit bound, found *position) bool {
+	fence := t.findLast(nodes, limit, found)
+	if found.rank++; found.rank == found.count && fence != 0 {
+		t.findLast(nodes, bound{nodes.getNode(fence).getKey(), true}, found)
+	}
+	return found.rank < found.count
+}
+
+// insertNode adds a node whose key is absent.
+func (t *tree) insertNode(nodes *arena, location address) {
+	root := t.root.Load()
+	if root == nil {
+		t.root.Store(t.addPage(nodes, 0, []entry{{node: nodes.addNode(nil)}, {node: location}}))
+		return
+	}
+	prefetch.NewSpan(unsafe.Pointer(root), getPageBytes(1)).Load()
+	if lower, upper := t.insertBelow(nodes, root, location); lower.child != nil {
+		t.root.Store(t.addPage(nodes, root.level+1, []entry{lower, upper}))
+	}
+}
+
+// insertBelow returns the two replacements of target if that is full.
+func (t *tree) insertBelow(nodes *arena, target *page, location address) (lower, upper entry) {
+	found, added := position{page: target}, entry{node: location}
+	if child := found.findLast(nodes, bound{key: nodes.getNode(location).getKey()}); child != nil {
+		if lower, added = t.insertBelow(nodes, child, location); lower.child == nil {
+			return entry{}, entry{}
+		}
+	}
+	if found.count == slotCount {
+		return t.splitPage(nodes, &found, lower, added)
+	}
+	target.fillSlot(nodes, found.count, added)
+	copy(found.slots[found.rank+2:], found.slots[found.rank+1:])
+	found.slots[found.rank+1] = byte(found.count)
+	found.count++
+	target.publishOrder(&found.order)
+	if lower.child != nil {
+		target.getChild(found.slots[found.rank]).Store(lower.child)
+	}
+	return entry{}, entry{}
+}
+
+// splitPage returns two pages with added after found, whose child becomes that of replacement.
+func (t *tree) splitPage(nodes *arena, found *position, replacement, added entry) (lower, upper entry) {
+	full, entries := found.page, make([]entry, slotCount, slotCount+1)
+	for rank, slot := range found.slots {
+		if entries[rank].node = full.nodes[slot]; full.level > 0 {
+			entries[rank].child = full.getChild(slot).Load()
+		}
+	}
+	entries[found.rank].child = replacement.child
+	entries = slices.Insert(entries, found.rank+1, added)
+	lowerCount := len(entries) / 2
+	if int(found.slots[found.rank]) == slotCount-1 && found.rank == slotCount-1 { // Ascending keys leave nearly full pages.
+		lowerCount = slotCount * 7 / 8
+	}
+	t.sizeBytes -= int64(getPageBytes(full.level))
+	return entry{entries[0].node, t.addPage(nodes, full.level, entries[:lowerCount])},
+		entry{entries[lowerCount].node, t.addPage(nodes, full.level, entries[lowerCount:])}
+}
+
+func (t *tree) addPage(nodes *arena, level uint8, entries []entry) *page {
+	t.sizeBytes += int64(getPageBytes(level))
+	return newPage(nodes, level, entries)
+}
