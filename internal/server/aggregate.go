@@ -48,7 +48,7 @@ func (r *reader) appendAggregate(reply, payload []byte) ([]byte, error) {
 func reducePage(reducer row.Reducer, page []byte) (groups []byte) {
 	var rows row.PageReader
 	for rows.Reset(page); rows.Next(); {
-		groups = reducer.ReduceRow(groups, rows.Row.Key, rows.Row.GetValueAt(0))
+		groups = reducer.ReduceRow(groups, &rows.Row)
 	}
 	return groups
 }

@@ -27,10 +27,11 @@ type Reducer struct {
 }
 
 // ReduceRow implements row.Reducer.
-func (r *Reducer) ReduceRow(buffer, key, value []byte) []byte {
+func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
 	if r.err != nil {
 		return buffer
 	}
+	key, value := source.Key, source.GetValueAt(0)
 	buffer = r.enterGroup(buffer, key)
 	if r.err == nil && !r.addValue(value) {
 		r.rejectValue(key, value)

@@ -35,9 +35,9 @@ type PageBuilder struct {
 
 // Reducer summarizes the rows of a page, which then holds the summaries in their place.
 type Reducer interface {
-	// ReduceRow takes a row's key and the value of its first cell, without retaining
-	// them. It appends any summary that is complete to buffer.
-	ReduceRow(buffer, key, value []byte) []byte
+	// ReduceRow takes the selected cells of a row, without retaining them. It appends
+	// any summary that is complete to buffer.
+	ReduceRow(buffer []byte, source *Row) []byte
 }
 
 // layoutLocation holds the offset of the layout's length prefix in the plain page,
@@ -48,7 +48,7 @@ type layoutLocation struct{ prefix, start, end int }
 func (p *PageBuilder) Reset(buffer []byte) { p.ResetWithReducer(buffer, nil) }
 
 // ResetWithReducer is Reset for a page whose rows go to reducer, unless that is nil. Only
-// AppendRow, ReduceRow and ExtendPage may add to such a page.
+// AppendRow and ExtendPage may add to such a page.
 func (p *PageBuilder) ResetWithReducer(buffer []byte, reducer Reducer) {
 	p.buffer, p.start, p.rowCount, p.layoutCount = buffer, len(buffer), 0, 0
 	p.reducer, p.omittedBytes, p.sections = reducer, 0, p.sections[:0]
@@ -64,14 +64,6 @@ func (p *PageBuilder) GetReducer() Reducer { return p.reducer }
 // reducedBytes is the size that summarized rows count for.
 func (p *PageBuilder) ExtendPage(buffer []byte, rowCount, reducedBytes int) {
 	p.buffer, p.rowCount, p.omittedBytes = buffer, p.rowCount+rowCount, p.omittedBytes+reducedBytes
-}
-
-// ReduceRow passes a row's key and the value of its first cell to the page's Reducer.
-func (p *PageBuilder) ReduceRow(key, value []byte) {
-	const recordHeaderBytes = 10
-	p.buffer = p.reducer.ReduceRow(p.buffer, key, value)
-	p.omittedBytes += recordHeaderBytes + len(key) + len(value)
-	p.rowCount++
 }
 
 // GetBuffer returns the buffer given to Reset, followed by the page.
@@ -97,7 +89,8 @@ func (p *PageBuilder) CopyResumeKey(key []byte) []byte {
 // AppendRow appends one row.
 func (p *PageBuilder) AppendRow(source *Row) {
 	if p.HasReducer() {
-		p.ReduceRow(source.Key, source.GetValueAt(0))
+		const recordHeaderBytes = 10
+		p.ExtendPage(p.reducer.ReduceRow(p.buffer, source), 1, recordHeaderBytes+len(source.Key)+len(source.Data))
 		return
 	}
 	p.SetLayout(source.Layout)

@@ -10,8 +10,8 @@ import (
 )
 
 // blockCursor is the position of a cursor in a columnar block, of which it decodes only the
-// current key. That suits long runs. Short ones are cheaper from batches, so a cursor enters
-// this state at the end of a batch, and leaves it when its runs have become short.
+// current key. That suits long runs, and a cursor that supplies no row. Short runs are cheaper from batches, so a
+// cursor enters this state at a seek or at the end of a batch, and leaves it when its runs have become short.
 type blockCursor struct {
 	block *columnar.Block
 	// endIndex follows the index of the last row that the cursor may read of block.
@@ -163,19 +163,21 @@ func (b *blockCursor) measureVerdict(index, step, maxRowCount int) (_ verdict, r
 	return first, rowCount
 }
 
-// enterBlock makes the winner a blockCursor if the current entry of its iterator is in a columnar block.
-func (m *merger) enterBlock() bool {
-	winner := m.winner
-	block, index, entryCount := winner.blockIterator.GetBlock()
+// enterBlock makes c a blockCursor if the current entry of its iterator is in a columnar block.
+func (m *merger) enterBlock(c *cursor) bool {
+	block, index, entryCount := c.blockIterator.GetBlock()
 	if block == nil {
 		return false
 	}
-	if winner.inBlock == nil {
-		winner.inBlock = blockCursorPool.Get().(*blockCursor)
+	if c.inBlock == nil {
+		c.inBlock = blockCursorPool.Get().(*blockCursor)
 	}
-	current := winner.inBlock
+	current := c.inBlock
+	if !c.isInBlock {
+		current.credit, current.writesTimestamps = initialCredit, m.writesTimestamps
+	}
 	current.block, current.endIndex = block, index+entryCount*m.step
-	winner.isInBlock, winner.isAtBound, winner.entries, winner.key = true, false, winner.entries[:0], current.setIndex(index)
+	c.isInBlock, c.isAtBound, c.entries, c.key = true, false, c.entries[:0], current.setIndex(index)
 	return true
 }
 
@@ -189,11 +191,8 @@ func (m *merger) tryBlock() (bool, error) {
 	if block, _, _ := winner.blockIterator.GetBlock(); block == nil {
 		return false, nil
 	}
-	if _, err := winner.decodeDelta(nil); err != nil || !m.enterBlock() {
-		return false, err
-	}
-	winner.inBlock.credit, winner.inBlock.writesTimestamps = initialCredit, m.writesTimestamps
-	return true, nil
+	_, err := winner.decodeDelta(nil)
+	return err == nil && m.enterBlock(winner), err
 }
 
 // advanceInBlock is advanceWinner for a winner that is in a block.
@@ -215,6 +214,10 @@ func (m *merger) advanceInBlock(rowCount int) error {
 
 // decodeDelta returns the current row, which is valid until the next call.
 func (b *blockCursor) decodeDelta(combiner *Combiner) *row.Delta {
+	if combiner.hasAllColumns {
+		b.deltaBytes = b.block.DecodeDelta(b.deltaBytes[:0], b.index, &b.delta)
+		return &b.delta
+	}
 	b.planBlock(combiner)
 	b.deltaBytes = b.vectors.DecodeDelta(b.deltaBytes[:0], b.index, &b.delta)
 	return &b.delta

@@ -11,6 +11,8 @@ type BlockIterator interface {
 	// iterator's direction, entryCount of its rows belong to the source. The block is valid
 	// until the iterator seeks a key or leaves it.
 	GetBlock() (block *columnar.Block, index, entryCount int)
+	// SeekBlock is Seek, but returns as LeaveBlock does.
+	SeekBlock(key []byte) (*row.Delta, error)
 	// SeekRow moves to the index of one of those rows, or to the index that follows the last
 	// of them. It returns as Next does.
 	SeekRow(index int) (*row.Delta, error)

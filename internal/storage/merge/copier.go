@@ -2,7 +2,6 @@ package merge
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -33,11 +32,11 @@ type rowCopier struct {
 	pageLayout        []byte
 	hasPageLayout     bool
 	keepsWholeRecords bool
-	firstKeptIndex    int
 
 	// generation counts the changes of layout.
-	generation    int
-	projectedData []byte
+	generation       int
+	projectedData    []byte
+	stored, selected row.Row
 }
 
 func (c *rowCopier) setLayout(layout []byte) {
@@ -52,7 +51,6 @@ func (c *rowCopier) setLayout(layout []byte) {
 		c.pageLayout = nil
 	}
 	c.keepsWholeRecords = c.plan.keepsAllColumns() && !c.combiner.selection.KeysOnly && !c.page.HasReducer()
-	c.firstKeptIndex = slices.Index(c.plan.isKept, true)
 }
 
 // resetLayout must follow each other use of the combiner or the page.
@@ -185,36 +183,30 @@ func (c *rowCopier) appendRecord(record []byte) {
 		c.page.AppendRecords(record, 1)
 		return
 	}
-	var stored row.Row
 	if c.combiner.selection.KeysOnly {
-		stored.Key = row.GetRecordKey(record)
+		c.stored.Key = row.GetRecordKey(record)
 	} else {
-		stored.DecodeRecord(record)
+		c.stored.DecodeRecord(record)
 	}
-	c.appendRow(&stored)
+	c.appendRow(&c.stored)
 }
 
-// appendRow appends the selected part of a row that has c.layout. A reducer gets it without a copy.
+// appendRow appends the selected part of a row that has c.layout.
 func (c *rowCopier) appendRow(stored *row.Row) {
-	keysOnly := c.combiner.selection.KeysOnly
+	selected := &c.selected
+	selected.Key, selected.Layout, selected.MinTimestamp, selected.Data = stored.Key, c.pageLayout, stored.MinTimestamp, stored.Data
+	if c.combiner.selection.KeysOnly {
+		selected.MinTimestamp, selected.Data = 0, nil
+	} else if !c.plan.keepsAllColumns() {
+		c.projectedData = stored.AppendProjectedData(c.projectedData[:0], c.plan.isKept)
+		selected.Data = c.projectedData
+	}
 	if c.page.HasReducer() {
-		var value []byte
-		if !keysOnly {
-			value = stored.GetValueAt(c.firstKeptIndex)
-		}
-		c.page.ReduceRow(stored.Key, value)
+		c.page.AppendRow(selected)
 		return
 	}
 	c.setPageLayout()
-	switch {
-	case c.keepsWholeRecords:
-		c.page.AppendRecord(stored)
-	case keysOnly:
-		c.page.AppendRecord(&row.Row{Key: stored.Key})
-	default:
-		c.projectedData = stored.AppendProjectedData(c.projectedData[:0], c.plan.isKept)
-		c.page.AppendRecord(&row.Row{Key: stored.Key, MinTimestamp: stored.MinTimestamp, Data: c.projectedData})
-	}
+	c.page.AppendRecord(selected)
 }
 
 // copyDeltas is copyRows for a winner that is at a delta, as that of a memtable is. It copies

@@ -9,6 +9,7 @@
 //	queue.go, sort_key.go               the order of its cursors
 //	block_cursor.go, block_run.go       runs of a columnar block, between patches
 //	time_range.go                       the sources and blocks that a time range needs
+//	seek.go                             skipping the keys that a reducer does not need
 //	combiner.go                         versions, tombstones and the selection
 //	copier.go, plan.go, overlay.go      fast paths for rows that need no combining by cell
 //

@@ -46,6 +46,8 @@ type merger struct {
 	suppliers       []*cursor
 	narrowedRequest Request
 	boundary        []byte
+	// hasSkipped is set once skipKeys has moved a cursor, which then must not return to the start of the request.
+	hasSkipped bool
 
 	// deltas are those of the current row: none if a range tombstone hides it.
 	deltas []row.Delta
@@ -210,7 +212,7 @@ func (m *merger) seekWinner() error {
 		return m.moveWinner(nil, nil)
 	case m.isWinnerHidden():
 		boundary = m.hiddenUntil
-	case m.winner.isPassive:
+	case m.winner.isPassive || m.hasSkipped:
 		boundary = m.getBoundaryBefore(m.winner.key)
 	case m.isBacklogScan():
 		return m.openRemainingCursors()
@@ -222,7 +224,25 @@ func (m *merger) seekBoundary(boundary []byte) error {
 	if err := m.openIterator(m.winner); err != nil {
 		return err
 	}
-	return m.moveWinner(m.winner.iterator.Seek(boundary))
+	err := m.seekCursor(m.winner, boundary, m.getLookaheadCount())
+	if err == nil {
+		m.restoreOrder()
+	}
+	return err
+}
+
+// seekCursor moves an open cursor to boundary. In a columnar block it decodes only the key.
+func (m *merger) seekCursor(current *cursor, boundary []byte, maxEntryCount int) (err error) {
+	var delta *row.Delta
+	if current.blockIterator == nil {
+		delta, err = current.iterator.Seek(boundary)
+	} else if delta, err = current.blockIterator.SeekBlock(boundary); delta != nil && m.enterBlock(current) {
+		return nil
+	}
+	if err == nil {
+		current.setDelta(delta, m.step, maxEntryCount)
+	}
+	return err
 }
 
 // moveWinner takes the results of a call that has moved the winner's iterator.
@@ -230,7 +250,7 @@ func (m *merger) moveWinner(delta *row.Delta, err error) error {
 	if err != nil {
 		return err
 	}
-	if !m.winner.isInBlock || delta == nil || !m.enterBlock() {
+	if !m.winner.isInBlock || delta == nil || !m.enterBlock(m.winner) {
 		m.winner.setDelta(delta, m.step, m.getLookaheadCount())
 	}
 	m.restoreOrder()

@@ -23,7 +23,7 @@ var errTailReached = errors.New("merge reached the omitted sources")
 // openSources positions the merger before the first row. Call closeSources even if it fails.
 // tail is nil, or describes older sources that are omitted from sources.
 func (m *merger) openSources(sources []Source, tail PropertiesProvider, request *Request) error {
-	m.sources, m.request, m.step, m.stats, m.key = sources, request, 1, Stats{}, nil
+	m.sources, m.request, m.step, m.stats, m.key, m.hasSkipped = sources, request, 1, Stats{}, nil, false
 	if request.Reverse {
 		m.step = -1
 	}
@@ -199,9 +199,5 @@ func (m *merger) seekConcurrently(cursors []*cursor) error {
 
 func (m *merger) seekStart(current *cursor) error {
 	near, _ := m.orderBoundaries(m.request.Keys)
-	delta, err := current.iterator.Seek(near)
-	if err == nil {
-		current.setDelta(delta, m.step, 1)
-	}
-	return err
+	return m.seekCursor(current, near, 1)
 }

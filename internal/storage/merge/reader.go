@@ -78,7 +78,9 @@ type Reader struct {
 	unselectedCount int
 	resumeKey       []byte
 	// runReducer is nil, or the reducer of the scan's page.
-	runReducer      RunReducer
+	runReducer RunReducer
+	// seekingReducer is nil, or that reducer.
+	seekingReducer  SeekingReducer
 	lastKey, layout []byte
 }
 

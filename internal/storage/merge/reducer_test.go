@@ -8,11 +8,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/model"
 )
 
-// recordingReducer lists the key and the value of each row that it is given.
-type recordingReducer [][2]string
+// recordingReducer lists the rows that it is given.
+type recordingReducer []string
 
-func (r *recordingReducer) ReduceRow(buffer, key, value []byte) []byte {
-	*r = append(*r, [2]string{string(key), string(value)})
+func (r *recordingReducer) ReduceRow(buffer []byte, source *row.Row) []byte {
+	cells, _ := source.AppendCells(nil)
+	*r = append(*r, formatRow(string(source.Key), cells))
 	return buffer
 }
 
@@ -20,8 +21,7 @@ func (r *recordingReducer) ReduceRow(buffer, key, value []byte) []byte {
 func (s *store) checkReducedRows(expected *model.Table, keys row.Range, maxRowCount int, selection *row.Selection) {
 	var expectedRows, reducedRows recordingReducer
 	for _, expectedRow := range expected.Scan(keys, selection) {
-		firstCell := append(expectedRow.Cells, row.Cell{})[0]
-		expectedRows = append(expectedRows, [2]string{expectedRow.Key, string(firstCell.Value)})
+		expectedRows = append(expectedRows, formatRow(expectedRow.Key, expectedRow.Cells))
 	}
 	expectedRows = expectedRows[:min(len(expectedRows), maxRowCount)]
 	var reducedPage row.PageBuilder

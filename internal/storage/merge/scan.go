@@ -28,6 +28,8 @@ const (
 	minShortenedPageBytes = 4 << 10
 	// maxShortScanRowCount is the highest limit of a scan that is cached as a get.
 	maxShortScanRowCount = 32
+	// A page of under minRunPageRowCount rows decodes each by itself, and no vector.
+	minRunPageRowCount = 3
 	// A page ends with the row at which it has loaded this much of wide rows, selected or not.
 	// Each block may be a disk read.
 	maxWideBlockCount, maxWideBlockBytes = 2 << 10, 8 << 20
@@ -85,7 +87,7 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	return r.resumeKey, false, nil
 }
 
-// selectScanRules also sets runReducer.
+// selectScanRules also sets runReducer and seekingReducer.
 func (r *Reader) selectScanRules(page *row.PageBuilder) scanRules {
 	selection := &r.combiner.selection
 	rules := scanRules{timeRange: selection.TimeRange, breakEvenRowCount: pageBreakEvenRowCount, writesTimestamps: !page.HasReducer() && !selection.KeysOnly}
@@ -93,7 +95,10 @@ func (r *Reader) selectScanRules(page *row.PageBuilder) scanRules {
 	if r.runReducer != nil {
 		rules.breakEvenRowCount = reducerBreakEvenRowCount
 	}
-	if r.request.Access == AccessScan && !selection.ReducesCells() && (!page.HasReducer() || r.runReducer != nil && !r.request.Reverse) {
+	if r.seekingReducer, _ = page.GetReducer().(SeekingReducer); r.seekingReducer != nil {
+		r.request.Suffixes = r.seekingReducer.GetSuffixRange()
+	}
+	if !selection.ReducesCells() && (!page.HasReducer() || r.runReducer != nil && !r.request.Reverse) {
 		rules.blockCombiner = &r.combiner
 	}
 	return rules
@@ -138,7 +143,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		switch winner := merger.winner; {
 		case !hasRow:
 			return err
-		case merger.isWinnerHidden():
+		case merger.isWinnerHidden() || winner.isInBlock && limits.RowCount < minRunPageRowCount:
 			err = r.combineRow(page)
 		case winner.isInBlock:
 			err = r.passRun(Limits{endRowCount - page.GetRowCount(), endSize - previousSize, limits.DeltaCount - merger.stats.SkippedCount - r.unselectedCount}, page)
@@ -153,6 +158,11 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 			return err
 		}
 		maxStepBytes = max(maxStepBytes, page.GetSize()-previousSize)
+		if r.seekingReducer != nil {
+			if isFull, err := r.followReducer(page); isFull || err != nil {
+				return err
+			}
+		}
 		maxLoadedBytes = max(maxLoadedBytes, r.request.WideBlockBytes-previousLoadedBytes)
 	}
 	return nil

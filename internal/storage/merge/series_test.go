@@ -214,6 +214,7 @@ func TestSeriesMatchModel(t *testing.T) {
 				}
 				for range 5 {
 					g.compareSeriesReads()
+					g.compareSeekingScan()
 				}
 			}
 		})
@@ -254,7 +255,13 @@ func (g *seriesGenerator) compareSeriesReads() {
 	keys, reducer := g.drawSeriesRange(), aggregate.Reducer{Query: query}
 	var encoded []byte
 	for _, expectedRow := range g.expected.Scan(keys, selection) {
-		encoded = reducer.ReduceRow(encoded, []byte(expectedRow.Key), append(expectedRow.Cells, row.Cell{})[0].Value)
+		var builder row.Builder
+		var delta row.Delta
+		for _, cell := range expectedRow.Cells {
+			builder.AddCell(&cell)
+		}
+		builder.Build([]byte(expectedRow.Key), &delta)
+		encoded = reducer.ReduceRow(encoded, &delta.Row)
 	}
 	encoded, expectedErr := reducer.FinishPage(encoded)
 	actual := g.files.aggregateRows(query, keys, limits, selection)

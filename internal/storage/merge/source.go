@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -40,6 +41,8 @@ type Request struct {
 	// Keys and Reverse are set for GetScanProperties and NewIterator.
 	Keys    row.Range
 	Reverse bool
+	// Suffixes is that of a SeekingReducer. A source without such a key may report HasNoRows.
+	Suffixes columnar.SuffixRange
 	// Limits are set for a scan, which reads about that much of its sources together.
 	Limits Limits
 	// Selection is never nil. A source may omit cells that it does not select.

@@ -64,30 +64,12 @@ func (m *merger) getSupplierKey() (first []byte) {
 	return first
 }
 
-// skipPassiveWinner moves the winner to key, which may be nil for the end. It reads
-// no row if the source has a bound there.
+// skipPassiveWinner moves the winner to key, which may be nil for the end.
 func (m *merger) skipPassiveWinner(key []byte) error {
 	if key == nil {
 		return m.moveWinner(nil, nil)
 	}
-	winner, boundary := m.winner, m.getBoundaryBefore(key)
-	m.narrowedRequest = *m.request
-	if m.isReverse() {
-		m.narrowedRequest.Keys.End = boundary
-	} else {
-		m.narrowedRequest.Keys.Start = boundary
-	}
-	properties := &winner.properties
-	properties.resetProperties()
-	if err := m.sources[winner.sourceIndex].GetScanProperties(&m.narrowedRequest, properties); err != nil {
-		return err
-	}
-	if len(properties.Bound) == 0 || !m.hasReached(properties.Bound, boundary) {
-		return m.seekBoundary(boundary)
-	}
-	winner.setBound(properties.Bound)
-	m.restoreOrder()
-	return nil
+	return m.skipWinner(m.getBoundaryBefore(key))
 }
 
 // getBoundaryBefore returns the argument of a Seek to key. It is valid until the next call.

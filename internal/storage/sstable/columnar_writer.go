@@ -143,6 +143,7 @@ func (w *Writer) writeColumnarBlock(block *columnar.Block) {
 		properties.FirstKey = bytes.Clone(c.decoded)
 	}
 	w.suffixes.addRuns(properties.LastKey, &block.Keys)
+	w.suffixRange.AddKeys(&block.Keys)
 	w.index.addRuns(&block.Keys)
 	tombstoneCount, hasCells := block.CountTombstones()
 	if hasCells {

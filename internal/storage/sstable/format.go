@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -68,6 +69,7 @@ type metadata struct {
 	filterBytes     uint64
 	filterOffset    uint64
 	suffixes        suffixSummary
+	suffixRange     columnar.SuffixRange
 	Properties
 	topIndex  index
 	sideBlock handle
@@ -102,7 +104,7 @@ func (m *metadata) appendEncoding(buffer, topIndex []byte) []byte {
 	}
 	buffer = row.AppendBytes(row.AppendBytes(m.sideBlock.appendEncoding(buffer), m.FirstKey), m.LastKey)
 	buffer = appendRanges(appendRanges(buffer, m.suffixes.intervals), m.rangeTombstones)
-	return row.AppendBytes(row.AppendBytes(buffer, topIndex), m.filter)
+	return m.suffixRange.Append(row.AppendBytes(row.AppendBytes(buffer, topIndex), m.filter))
 }
 
 func (m *metadata) decodePayload(payload []byte) error {
@@ -115,6 +117,7 @@ func (m *metadata) decodePayload(payload []byte) error {
 	m.suffixes.intervals, m.rangeTombstones = readRanges(&decoder), readRanges(&decoder)
 	topIndex := decoder.ReadBytes()
 	m.filter = decoder.ReadBytes()
+	m.suffixRange.Decode(&decoder)
 	if err := decoder.Finish("metadata block"); err != nil {
 		return markCorrupt(err)
 	}

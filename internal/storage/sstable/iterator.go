@@ -19,6 +19,8 @@ const (
 	// scan seeks again for each page.
 	scanReadAheadCount = 8
 	readAheadGrowth    = 4
+	// After a seek over more than maxSequentialBytes, the next one is likely to pass what is read ahead.
+	maxSequentialBytes = 16 << 10
 	// A file is sparse if a page of a long scan enters at most maxSparseBlockCount of its
 	// blocks. keptBlockCount of its blocks then serve several pages.
 	maxSparseBlockCount, keptBlockCount = 2, 4
@@ -61,6 +63,7 @@ type iterator struct {
 	window         []byte
 	locations      []handle
 	readAheadCount int
+	skipsBlocks    bool
 	// hasReadResident limits a non-blocking scan to one block from the page cache.
 	hasReadResident bool
 	// borrowed holds, until Close, the payloads that the iterator has decoded.
@@ -77,7 +80,7 @@ var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 // NewIterator implements merge.Source.
 func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
 	i := iteratorPool.Get().(*iterator)
-	i.hasReadResident, i.timestamps = false, allTimestamps
+	i.hasReadResident, i.skipsBlocks, i.timestamps = false, false, allTimestamps
 	i.reader, i.request, i.step, i.locations = r, request, 1, i.locations[:0]
 	if request.Reverse {
 		i.step = -1
@@ -126,9 +129,6 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
 	}
 	i.readAheadCount, i.windowRowCount, i.decodedRowCount = 0, 1, 0
-	if i.request.Limits.RowCount == 1 { // The merge moves past the row that it returns.
-		i.windowRowCount = 2
-	}
 	i.partitionPosition = top.findLowerBound(key)
 	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
 		i.partitionPosition, i.blockPosition = top.count, -1
@@ -148,6 +148,8 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if i.isBlockOmitted(i.blockPosition) {
 		return i.enterBlock()
 	}
+	offset := i.partition.getHandle(i.blockPosition).offset
+	i.skipsBlocks = i.loadedCount > 0 && max(offset, i.location.offset)-min(offset, i.location.offset) > maxSequentialBytes
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
@@ -189,6 +191,14 @@ func (i *iterator) GetBlock() (block *columnar.Block, index, entryCount int) {
 		return nil, 0, 0
 	}
 	return &i.block.columns, i.position, i.countEntries(0, i.rowEnd)
+}
+
+// SeekBlock implements merge.BlockIterator.
+func (i *iterator) SeekBlock(key []byte) (*row.Delta, error) {
+	i.defersDecoding = true
+	delta, err := i.Seek(key)
+	i.defersDecoding = false
+	return delta, err
 }
 
 // SeekRow implements merge.BlockIterator.
@@ -406,7 +416,7 @@ func (i *iterator) LendBuffer() *[]byte {
 // probably supplies most of a long scan's page, and reads that at once. Other reads start
 // short, and grow.
 func (i *iterator) selectReadAheadCount() int {
-	if i.request.Access == merge.AccessScan && i.file.RowCount > maxBloomKeyCount {
+	if i.request.Access == merge.AccessScan && i.file.RowCount > maxBloomKeyCount && !i.skipsBlocks {
 		limits, rowBytes := &i.request.Limits, int(i.file.DataBytes/i.file.RowCount)
 		blockDeltaBytes := defaultBlockBytes
 		if i.partition.isColumnar() {
@@ -419,7 +429,7 @@ func (i *iterator) selectReadAheadCount() int {
 		}
 	}
 	minCount := scanReadAheadCount
-	if i.request.Access == merge.AccessPoint {
+	if i.request.Access == merge.AccessPoint || i.skipsBlocks {
 		minCount = 1
 	}
 	i.readAheadCount = min(max(readAheadGrowth*i.readAheadCount, minCount), maxPartitionBlockCount)

@@ -176,7 +176,7 @@ func (r *Reader) GetScanProperties(request *merge.Request, properties *merge.Sca
 	if file.isClipped {
 		keys = keys.Intersect(r.bounds)
 	}
-	properties.HasNoRows = file.RowCount == 0 || file.isClipped && keys.IsEmpty()
+	properties.HasNoRows = file.RowCount == 0 || file.isClipped && keys.IsEmpty() || file.suffixRange.IsDisjoint(request.Suffixes)
 	properties.Bound = file.appendBound(properties.Bound, keys, request.Reverse)
 	return nil
 }

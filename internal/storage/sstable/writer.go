@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -38,12 +39,13 @@ type Writer struct {
 	encoder blockEncoder
 
 	// At most one of block and columns has rows. The fields after lastKey do not cover those of columns yet.
-	block     blockBuilder
-	columns   columnarWriter
-	lastKey   []byte
-	index     partitionWriter
-	suffixes  suffixSummaryBuilder
-	sideBlock []byte
+	block       blockBuilder
+	columns     columnarWriter
+	lastKey     []byte
+	index       partitionWriter
+	suffixes    suffixSummaryBuilder
+	suffixRange columnar.SuffixRangeBuilder
+	sideBlock   []byte
 	// blockTimestamps are those of the unfinished block.
 	fileTimestamps, blockTimestamps timestampBounds
 	metadata                        metadata
@@ -98,6 +100,7 @@ func (w *Writer) Add(delta *row.Delta) error {
 
 func (w *Writer) addToRowBlock(delta *row.Delta) {
 	w.suffixes.addKey(w.metadata.LastKey, delta.Key)
+	w.suffixRange.AddKey(delta.Key)
 	w.updateProperties(delta)
 	hash := merge.HashKey(delta.Key)
 	w.index.addKey(delta.Key, hash)
@@ -213,6 +216,9 @@ func (w *Writer) Finish() (Properties, error) {
 		w.metadata.sideBlock = w.writeBlock(w.sideBlock)
 	}
 	w.metadata.suffixes = w.suffixes.finishSummary()
+	if !w.isVersion3 {
+		w.metadata.suffixRange = w.suffixRange.GetRange()
+	}
 	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, topIndex))
 	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), w.getFormatVersion()), magic...), nil)
 	w.flushBuffer()

@@ -126,7 +126,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, values are omitted on request",
-		"storage/merge/scan.go", "AccessScan && !selection.ReducesCells()", "AccessScan",
+		"storage/merge/scan.go", "if !selection.ReducesCells() && ", "if ",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{

@@ -1,0 +1,83 @@
+package columnar
+
+import (
+	"encoding/binary"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// SuffixRange bounds the number of every key, of some set, that ends with a valid suffix in Format. For keys
+// of a device id and a time it is their range of times, whatever the length of the id. With NoSuffix it says nothing.
+type SuffixRange struct {
+	Format          SuffixFormat
+	Lowest, Highest uint64
+}
+
+// NewSuffixRange returns the range from the suffix of the key lowest to that of highest, which is included.
+func NewSuffixRange(lowest, highest []byte) SuffixRange {
+	format, first := findSuffix(lowest)
+	if lastFormat, last := findSuffix(highest); lastFormat == format {
+		return SuffixRange{format, first, last}
+	}
+	return SuffixRange{}
+}
+
+// IsDisjoint reports whether no key of r's set can have a suffix in other.
+func (r SuffixRange) IsDisjoint(other SuffixRange) bool {
+	return r.Format != NoSuffix && r.Format == other.Format && (r.Highest < other.Lowest || r.Lowest > other.Highest)
+}
+
+// Append appends nothing for NoSuffix.
+func (r SuffixRange) Append(buffer []byte) []byte {
+	if r.Format == NoSuffix {
+		return buffer
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Format)), r.Lowest), r.Highest)
+}
+
+// Decode reads the result of Append, which ends the input.
+func (r *SuffixRange) Decode(input *row.Decoder) {
+	if !input.IsEmpty() {
+		*r = SuffixRange{SuffixFormat(input.ReadUvarint()), input.ReadUvarint(), input.ReadUvarint()}
+	}
+}
+
+// SuffixRangeBuilder computes a SuffixRange in the format of the first key that has a suffix.
+type SuffixRangeBuilder struct {
+	bounds SuffixRange
+	// isUnknown is set if that is binary: any 8 bytes are valid, also those of the keys before it.
+	isUnknown bool
+	key       []byte
+}
+
+// AddKey adds a key to the set.
+func (b *SuffixRangeBuilder) AddKey(key []byte) {
+	if b.isUnknown {
+		return
+	}
+	if b.bounds.Format == NoSuffix {
+		format, number := findSuffix(key)
+		b.bounds, b.isUnknown = SuffixRange{format, number, number}, format == binarySuffix
+	} else if number, isValid := b.bounds.Format.parseSuffix(key[max(len(key)-b.bounds.Format.GetLength(), 0):]); isValid {
+		b.bounds.Lowest, b.bounds.Highest = min(b.bounds.Lowest, number), max(b.bounds.Highest, number)
+	}
+}
+
+// AddKeys is AddKey for each of keys. Of a run in the range's format it takes only the ends.
+func (b *SuffixRangeBuilder) AddKeys(keys *Keys) {
+	for index := 0; index < keys.count && !b.isUnknown; index++ {
+		b.key = keys.AppendKey(b.key[:0], index)
+		b.AddKey(b.key)
+		if run := keys.GetRunAt(index); run.Format == b.bounds.Format {
+			index = max(index, run.End-2)
+		}
+	}
+}
+
+// GetRange returns the range of the added keys.
+func (b *SuffixRangeBuilder) GetRange() SuffixRange {
+	if b.isUnknown {
+		return SuffixRange{}
+	}
+	return b.bounds
+}
