@@ -58,7 +58,7 @@ func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2
 	return func(yield func([]byte, error) bool) {
 		var workers sync.WaitGroup
 		defer workers.Wait()
-		ctx, cancel := context.WithCancel(ctx)
+		ctx, cancel := context.WithCancel(beginBulkRead(ctx))
 		defer cancel()
 		var identity tableIdentity
 		slots := map[uint64]serverSlot{}

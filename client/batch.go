@@ -15,6 +15,8 @@ const (
 	batchWindowSize = 4 * clientrpc.MaxBatchSize
 	// batchFrameBytes is the request size after which a frame takes no more entries.
 	batchFrameBytes = 1 << 20
+	// The owners of up to sampledEntryCount entries decide whether a batch waits for a turn.
+	sampledEntryCount = 16
 )
 
 // batchEntry is one row of a MultiGet or MutateBatch, or one range of a MultiScan.
@@ -67,15 +69,14 @@ type batch struct {
 func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry, maxReplyBytes int,
 	encode func(payload []byte, index int, target clientrpc.Target) []byte,
 ) (replyBytes int) {
-	b := batch{operation: operation{table: t, ctx: ctx}, method: method, entries: entries, encode: encode}
+	b := batch{operation: operation{table: t, ctx: ctx, progress: &bulkProgress{window: rpc.WindowBatch}}, method: method, entries: entries, encode: encode}
 	defer b.releaseContext()
 	for first := 0; first < len(entries) && b.replyBytes <= maxReplyBytes; {
 		if entries[first].isDone {
 			first++
 			continue
 		}
-		frames, err := b.buildFrames(first)
-		b.runRound(frames, err == nil)
+		err := b.runRound(first)
 		switch {
 		case err != nil:
 			for index := range entries[first:] {
@@ -85,7 +86,7 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 			// The default timeout and the backoff follow the stall of the first unfinished
 			// entry. A long batch that progresses has some refusal in most rounds.
 			b.releaseContext()
-			b.operation = operation{table: t, ctx: ctx}
+			b.operation = operation{table: t, ctx: ctx, progress: b.progress}
 		case b.retryRoute != nil:
 			b.waitForRetry(b.retryRoute, b.retry)
 		}
@@ -195,20 +196,45 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 	return frames, nil
 }
 
-// runRound exchanges the frames if shouldSend is set, and releases them.
-func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
+// waitForFullestWindow admits the batch as a whole, before it is encoded. If each frame waited
+// by itself, an overloaded cluster would apply a part of every batch and complete none.
+func (b *batch) waitForFullestWindow(first int) (*rpc.Turn, error) {
+	var fullest route
+	maxExcessCount, endIndex := 0, min(first+batchWindowSize, len(b.entries))
+	for index := first; index < endIndex && !b.progress.isAdmitted.Load(); index += 1 + (endIndex-first)/sampledEntryCount {
+		entry := &b.entries[index]
+		destination, _ := b.table.client.router.cache.Load().findRoute(b.table.name, clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
+		if excessCount := b.countExcess(&destination); excessCount > maxExcessCount {
+			fullest, maxExcessCount = destination, excessCount
+		}
+	}
+	if maxExcessCount == 0 {
+		return nil, nil
+	}
+	return b.waitForTurn(&fullest)
+}
+
+// runRound exchanges the next attempts of the entries from index first. An error ends the batch.
+func (b *batch) runRound(first int) error {
 	b.retryRoute = nil
-	if shouldSend {
-		for _, frame := range frames {
-			frame.call.sendRequest(&b.operation, b.method, &frame.entries[0].route)
-		}
-		for _, frame := range frames {
-			b.receiveFrame(frame)
-		}
+	var frames map[*rpc.Client]*batchFrame
+	turn, err := b.waitForFullestWindow(first)
+	if err == nil {
+		frames, err = b.buildFrames(first)
 	}
 	for _, frame := range frames {
+		if err == nil {
+			frame.call.sendRequest(&b.operation, b.method, &frame.entries[0].route)
+		}
+	}
+	turn.FinishTurn()
+	for _, frame := range frames {
+		if err == nil {
+			b.receiveFrame(frame)
+		}
 		b.table.client.releaseCall(frame.call)
 	}
+	return err
 }
 
 func (b *batch) receiveFrame(frame *batchFrame) {

@@ -50,7 +50,8 @@ func (c *call) sendRequest(o *operation, method rpc.Method, destination *route) 
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	c.pending = destination.server.connection.Send(method, c.request, c.onReply)
+	c.pending = destination.server.connection.SendWithTerms(method, o.getTerms(), c.request, c.onReply)
+	o.progress.recordSent()
 	o.table.client.router.watchdog.addCall(c)
 }
 
@@ -94,6 +95,7 @@ func (c *blockingCall) awaitReply(o *operation) (err error) {
 	if err != nil {
 		o.recordFailedAttempt(&c.attempt, err)
 	}
+	o.progress.recordReply(err)
 	return err
 }
 

@@ -19,8 +19,6 @@ const (
 	// redialInterval paces the attempts on an unreachable server that keeps its
 	// regions, as when only this client is cut off from it.
 	redialInterval = time.Second
-	// minBacklogBackoff is half of the least backlog at which a request is not sent.
-	minBacklogBackoff = 500 * time.Millisecond
 )
 
 var (
@@ -37,6 +35,9 @@ type operation struct {
 	// cancel and stallTime are set by beginStall, which gives ctx a deadline.
 	cancel    context.CancelFunc
 	stallTime time.Time
+	// progress is nil unless the requests are bulk work. isDelayed is set by waitForTurn.
+	progress  *bulkProgress
+	isDelayed bool
 
 	lastErr           error
 	hasRedialed       bool
@@ -75,7 +76,7 @@ func (o *operation) releaseContext() {
 func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target clientrpc.Target, write *writeState,
 	buffer []byte, encode func(request []byte, target clientrpc.Target) []byte,
 ) (reply []byte, destination route, err error) {
-	o := operation{table: t, ctx: ctx}
+	o := operation{table: t, ctx: ctx, progress: findBulkProgress(ctx, method)}
 	defer o.releaseContext()
 	return o.sendUntilAnswered(method, target, write, buffer, encode)
 }
@@ -86,8 +87,14 @@ func (o *operation) sendUntilAnswered(method rpc.Method, target clientrpc.Target
 	current := o.table.client.acquireCall()
 	defer o.table.client.releaseCall(current)
 	current.reply = buffer
+	var turn *rpc.Turn
+	defer func() { turn.FinishTurn() }()
 	for err == nil {
 		destination, err = o.findRoute(target)
+		if err == nil && turn == nil && o.countExcess(&destination) > 0 {
+			turn, err = o.waitForTurn(&destination)
+			continue
+		}
 		if err != nil {
 			break
 		}
@@ -101,7 +108,8 @@ func (o *operation) sendUntilAnswered(method rpc.Method, target clientrpc.Target
 			break
 		}
 		current.sendRequest(o, method, &destination)
-		err = current.awaitReply(o)
+		turn.FinishTurn()
+		turn, err = nil, current.awaitReply(o)
 		if err == nil {
 			return current.reply, destination, nil
 		}
@@ -190,8 +198,6 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 		return retryPlan{clock.ComputeBackoff(stallDuration, maxLookupBackoff), true}, nil
 	case failure != rpc.FailureNone:
 		return retryPlan{redialInterval, true}, nil
-	case errors.Is(attemptErr, rpc.ErrBacklog):
-		return retryPlan{clock.ComputeBackoff(minBacklogBackoff+stallDuration, maxRefusalBackoff), false}, nil
 	case rpc.GetCode(attemptErr) == rpc.CodeOverloaded:
 		return retryPlan{clock.ComputeBackoff(stallDuration, maxRefusalBackoff), false}, nil
 	default:

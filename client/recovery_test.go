@@ -151,12 +151,16 @@ func TestLargeWriteOnASlowLinkCompletesBesideGets(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, _ *Table) {
 		table := cluster.openTable("client", Config{Network: slowNetwork{cluster.fabric.GetHost("client")}})
 		requireValue(t, table, "a", "")
-		for index := range 20 {
-			time.AfterFunc(time.Duration(index+1)*time.Second, func() { table.StartGet(t.Context(), []byte("a"), nil, func(Row, error) {}) })
+		getErrors := make(chan error, 20)
+		for index := range cap(getErrors) {
+			time.AfterFunc(time.Duration(index+1)*time.Second, func() { table.StartGet(t.Context(), []byte("a"), nil, func(_ Row, err error) { getErrors <- err }) })
 		}
 		start := time.Now()
 		_, err := table.Mutate(t.Context(), newSet("large", strings.Repeat("v", 12<<20)))
 		require.NoError(t, err)
 		require.Less(t, time.Since(start), 25*time.Second)
+		for range cap(getErrors) {
+			require.NoError(t, <-getErrors)
+		}
 	})
 }

@@ -42,7 +42,7 @@ type router struct {
 }
 
 func (r *router) initialize(network *clusterNetwork, seeds []string, timeout time.Duration) {
-	r.network, r.pool, r.seeds = network, rpc.NewLimitedPool(network), slices.Clone(seeds)
+	r.network, r.pool, r.seeds = network, rpc.NewPool(network), slices.Clone(seeds)
 	r.failedServers, r.slowServers = suspects.NewTable[*rpc.Client](suspicionDuration), suspects.NewTable[*rpc.Client](slowServerDuration)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.cache.Store(&locationCache{

@@ -77,6 +77,10 @@ func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.
 			pageBytes = largestPageBytes
 		}
 		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
+		ctx := ctx
+		if options.Limit == 0 || options.Limit >= minBulkScanRows {
+			ctx = beginBulkRead(ctx)
+		}
 		first := cursor.fetchPage(ctx)
 		cursor.yieldPages(ctx, &first, yield)
 	}

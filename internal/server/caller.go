@@ -28,6 +28,11 @@ type caller struct {
 	// queueTime is when the request left its connection, and workTime when it stopped
 	// waiting for its region and for the scan limiter. Both are zero if it never left.
 	queueTime, workTime time.Time
+	// terms are set with queueTime, from which their timeout counts. limiterDelay is the wait for a limiter.
+	terms        rpc.Terms
+	limiterDelay time.Duration
+	// batchSlot is nil unless the request has held a slot of the batch limiter.
+	batchSlot *batchSlot
 	// route is that of the last region that admitted the request.
 	route *pb.Route
 	// validatedOwner, unless nil, was the only owner of its regions at an instant after
@@ -69,6 +74,9 @@ func (s *Server) getConnection(call *rpc.Call) *clientConnection {
 // limitRate refuses the calls of a client that is over its limit.
 func (s *Server) limitRate(handler rpc.Handler) rpc.Handler {
 	return func(call *rpc.Call) {
+		if call.GetTerms().IsDelayed {
+			s.saturation.recordWait(rpc.MinReportedDelay)
+		}
 		account := s.getConnection(call).account
 		if limit := account.GetExceededLimit(); limit > 0 {
 			call.ReplyError(rpc.Errorf(rpc.CodeOverloaded, "client %q is limited to %d operations a second on each server", account.Name, limit))

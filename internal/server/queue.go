@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
@@ -14,7 +15,13 @@ import (
 // goroutines would delay the one that reads the grant, until the server is fenced.
 const maxLapsedQueuedCount = 256
 
-var errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "queue the request: %w", admission.ErrExhausted)
+// maxBatchSlotDuration ends the slot of a batch that waits where it does not release it, as for a region's mutex.
+const maxBatchSlotDuration = 20 * time.Millisecond
+
+var (
+	errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "queue the request: %w", admission.ErrExhausted)
+	errDeadline  = rpc.Errorf(rpc.CodeOverloaded, "%w", admission.ErrDeadline)
+)
 
 // requestQueue runs the requests that cannot complete on their connection:
 // those that read the disk, wait for a region, or do much work.
@@ -23,6 +30,8 @@ type requestQueue struct {
 	queuedCount atomic.Int64
 	// waitingCount counts the requests in runBoundedWait, and waitingShortPageCount those that wait in scanShortPage.
 	waitingCount, waitingShortPageCount atomic.Int64
+	// waitingBegunCount is apart, so that new scans cannot have the pages of earlier ones refused.
+	waitingBegunCount atomic.Int64
 }
 
 // runBoundedWait refuses to wait behind so many requests that they would fill the queue.
@@ -35,11 +44,74 @@ func (s *Server) runCountedWait(counter *atomic.Int64, wait func()) error {
 	waitingCount := counter.Add(1)
 	defer counter.Add(-1)
 	if waitingCount > 2*int64(s.config.Budget.MaxWaiterCount) {
-		s.metrics.refusals.Inc()
+		s.countRefusal()
 		return errQueueFull
 	}
 	wait()
 	return nil
+}
+
+// hasExpired reports whether the deadline of a queued request has passed.
+func (c *caller) hasExpired() bool {
+	return c.terms.Timeout > 0 && time.Since(c.queueTime) >= c.terms.Timeout
+}
+
+// acquireSlot waits for a slot of limiter, unless the request cannot meet its deadline. Clients take turns.
+// So do a client's requests that it has held back and its others, and then its connections.
+func (s *Server) acquireSlot(limiter *processors.Limiter, from *caller) error {
+	start, terms := time.Now(), from.terms.Terms
+	if terms.Timeout > 0 {
+		terms.Timeout = max(terms.Timeout-start.Sub(from.queueTime), 1)
+	}
+	err := limiter.AcquireInTime(from.ctx, terms, from.account, from.terms.IsDelayed, from.connection)
+	from.limiterDelay += time.Since(start)
+	if !terms.HasBegun {
+		s.saturation.recordWait(time.Since(start))
+	}
+	if err != nil {
+		s.countRefusal()
+		return errDeadline
+	}
+	return nil
+}
+
+// waitForLimiter is acquireSlot with a bound on the waiters.
+func (s *Server) waitForLimiter(limiter *processors.Limiter, from *caller) (err error) {
+	counter := &s.queue.waitingCount
+	if from.terms.HasBegun {
+		counter = &s.queue.waitingBegunCount
+	}
+	if refusal := s.runCountedWait(counter, func() { err = s.acquireSlot(limiter, from) }); refusal != nil {
+		from.limiterDelay = memoryTimeout // The client's window must shrink.
+		return refusal
+	}
+	return err
+}
+
+// batchSlot is a slot of the batch limiter, which keeps batches out of the runtime's run queue. Single rows,
+// replication and reports would wait there for all of them. A batch releases it before it waits for anything else.
+type batchSlot struct {
+	limiter *processors.Limiter
+	// timer releases the slot, unless it is stopped.
+	timer *time.Timer
+}
+
+// acquireBatchSlot sets from.batchSlot. The memory of the waiters bounds their number.
+func (s *Server) acquireBatchSlot(from *caller) error {
+	if !s.batchLimiter.TryAcquire() {
+		if err := s.acquireSlot(s.batchLimiter, from); err != nil {
+			return err
+		}
+	}
+	from.batchSlot = &batchSlot{s.batchLimiter, time.AfterFunc(maxBatchSlotDuration, s.batchLimiter.Release)}
+	return nil
+}
+
+// releaseSlot accepts a nil receiver, and repeated calls.
+func (b *batchSlot) releaseSlot() {
+	if b != nil && b.timer.Stop() {
+		b.limiter.Release()
+	}
 }
 
 // queuedHandler answers through responder, then or later.
@@ -53,17 +125,17 @@ func (s *Server) enqueueCall(call *rpc.Call, handler queuedHandler) {
 // enqueueCallInto is enqueueCall with the payload in buffer's memory, if it fits.
 func (s *Server) enqueueCallInto(buffer []byte, call *rpc.Call, handler queuedHandler) {
 	if s.queue.queuedCount.Load() >= maxLapsedQueuedCount && s.current.Load().lease.IsRenewalOverdue() {
-		s.metrics.refusals.Inc()
+		s.countRefusal()
 		call.ReplyError(errLeaseLapsed)
 		return
 	}
 	if !call.ReserveGoroutine() {
-		s.metrics.refusals.Inc()
+		s.countRefusal()
 		call.ReplyError(errQueueFull)
 		return
 	}
 	from := s.newCaller(call)
-	from.ctx, from.queueTime = call.GetConnectionContext(), time.Now()
+	from.ctx, from.queueTime, from.terms = call.GetConnectionContext(), time.Now(), call.GetTerms()
 	payload, responder := bytesutil.Append(buffer[:0], call.Payload), call.Detach()
 	s.queue.queuedCount.Add(1)
 	s.queue.goroutines.StartTask(func() {

@@ -30,6 +30,12 @@ func (r *reader) appendReadBatch(reply, payload []byte, method readMethod) ([]by
 	if err != nil {
 		return reply, err
 	}
+	if r.from.mayBlock() && len(r.entries) > maxInlineRows && r.from.batchSlot == nil {
+		if err := r.server.acquireBatchSlot(&r.from); err != nil {
+			return reply, err
+		}
+		defer r.from.batchSlot.releaseSlot()
+	}
 	from := r.from
 	if from.mayBlock() {
 		reply = r.borrowLargeBuffer()
@@ -41,6 +47,7 @@ func (r *reader) appendReadBatch(reply, payload []byte, method readMethod) ([]by
 	for entries := r.entries; len(entries) > 0 && len(reply) <= clientrpc.MaxBatchReplyBytes && err == nil; {
 		reply, err = r.appendReadOutcome(reply, entries[0], method)
 		if errors.Is(err, region.ErrWouldBlock) && from.mayBlock() {
+			from.batchSlot.releaseSlot()
 			reply, entries, err = r.appendConcurrentReads(reply, from, entries, method)
 		} else {
 			entries = entries[1:]

@@ -37,7 +37,7 @@ func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Resp
 			return err
 		}
 		reply, err := method(r, r.buffer[:0], payload)
-		if err == nil {
+		if responder = responder.WithQueueDelay(r.from.limiterDelay); err == nil {
 			responder.ReplyReserved(reply, r.memory.Transfer())
 		}
 		r.recycleBuffer(reply)
@@ -61,6 +61,9 @@ func (r *reader) waitForCaller(responder rpc.Responder) error {
 		if err := r.server.runBoundedWait(func() { responder.WaitWhileCongested(ctx) }); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, errCongested)
 		}
+	}
+	if r.from.hasExpired() {
+		return errDeadline
 	}
 	return r.from.ctx.Err()
 }

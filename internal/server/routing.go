@@ -126,6 +126,7 @@ func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	if !from.mayBlock() {
 		return region.ErrWouldBlock
 	}
+	from.batchSlot.releaseSlot()
 	ctx, cancel := context.WithDeadline(from.ctx, from.queueTime.Add(regionWaitTimeout))
 	defer cancel()
 	defer s.clientServer.WaitForQuantum()

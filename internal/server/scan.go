@@ -60,6 +60,7 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 	if !isBulk {
 		return finishPage(r.scanRows(&view, reply, request, request.MaxRows))
 	}
+	r.from.batchSlot.releaseSlot()
 	isOnlyPage := r.from.connection.bulkPageCount.Add(1) == 1
 	defer r.from.connection.bulkPageCount.Add(-1)
 	bypassedRowCount := &r.from.connection.bypassedRowCount
@@ -78,7 +79,7 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 				reply = nil
 			}
 		}
-		if err := r.server.runBoundedWait(func() { r.server.scanLimiter.Acquire(r.from.account, r.from.connection) }); err != nil {
+		if err := r.server.waitForLimiter(r.server.scanLimiter, &r.from); err != nil {
 			return reply, err
 		}
 		r.from.workTime = time.Now()

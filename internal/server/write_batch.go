@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -80,7 +81,10 @@ func (s *Server) newBatchHandler() rpc.Handler {
 
 func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Responder) {
 	entries, err := clientrpc.DecodeBatch(nil, payload)
-	if err != nil {
+	if err == nil && len(entries) > 1 {
+		err = b.server.acquireBatchSlot(&from)
+	}
+	if responder = responder.WithQueueDelay(from.limiterDelay); err != nil {
 		responder.ReplyError(err)
 		return
 	}
@@ -89,6 +93,7 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 		b.addEntry(index, entry)
 	}
 	b.submitGroup()
+	from.batchSlot.releaseSlot()
 	if len(payload) <= bulkWindowBytes { // A pooled group keeps the payload alive.
 		writeGroupPool.Put(b.group)
 	}
@@ -98,7 +103,7 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 		reply = b.writes[index].appendOutcome(reply)
 		b.from.observeLatency(b.server.metrics.writeLatency, b.from.queueTime, nil)
 	}
-	responder.Reply(reply)
+	responder.WithQueueDelay(b.from.limiterDelay).Reply(reply)
 	b.server.logIfSlow("batch write", &b.from)
 }
 
@@ -199,9 +204,12 @@ func (b *mutationBatch) submitGroup() {
 // records in the window can wait for a third machine without limit.
 func (b *mutationBatch) acquireWindow(byteCount int64) bool {
 	if byteCount > 0 && !b.isWindowFull && !b.bulkWindow.TryAcquire(byteCount) {
+		b.from.batchSlot.releaseSlot()
 		ctx, cancel := context.WithTimeout(b.from.ctx, memoryTimeout)
 		defer cancel()
+		start := time.Now()
 		b.isWindowFull = b.bulkWindow.Acquire(ctx, byteCount) != nil
+		b.from.limiterDelay += time.Since(start)
 	}
 	return !b.isWindowFull
 }
@@ -210,6 +218,7 @@ func (b *mutationBatch) acquireWindow(byteCount int64) bool {
 func (b *mutationBatch) waitUntilLogged(w *batchWrite) bool {
 	b.submitGroup()
 	if w.deferredOutcome != nil {
+		b.from.batchSlot.releaseSlot()
 		w.isLogged, w.deferredOutcome = <-w.deferredOutcome, nil
 	}
 	return w.isLogged

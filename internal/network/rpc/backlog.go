@@ -1,81 +1,222 @@
 package rpc
 
 import (
-	"os"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
+
+// This file keeps the excess of an overload in the client, where it costs the server nothing. In a
+// socket it would delay all later requests, and a refusal costs as much as a get. See journal/goodput.md.
 
 const (
-	// A connection with backloggedCallCount unanswered calls refuses further ones while
-	// its server needs over maxQueueDelay to read a request.
+	// A window keeps the wait of its calls in the server under a quarter of their timeout, within these bounds.
+	minTargetDelay, maxTargetDelay = 10 * time.Millisecond, 100 * time.Millisecond
+	// From backloggedCallCount unanswered calls, probes measure how long the server needs to read a request.
 	backloggedCallCount = 16
-	maxQueueDelay       = time.Second
-	// maxProbeSilence without a reply ends a connection that refuses calls. Its earlier
-	// calls may all have expired, and then no caller would replace it.
-	maxProbeSilence = 20 * time.Second
 )
 
-// ErrBacklog is the refusal of a client of NewLimitedPool.
-var ErrBacklog = Errorf(CodeOverloaded, "the request was not sent: the server has a backlog of over %v", maxQueueDelay)
+// ErrBacklog is the error of a call that has left the queue of a Window unsent.
+var ErrBacklog = Errorf(CodeOverloaded, "the request was not sent: %w", admission.ErrDeadline)
 
-// backlogLimit keeps the excess of an overload in the client, where an expired request
-// costs the server nothing. In a socket it would delay all later requests, until each
-// of them expired before its quantum. It performs no I/O.
-//
-// A probe measures the delay, because other calls may be slow after they were read.
+// Window is a kind of call whose number in flight on a connection is limited while the server has a backlog.
+type Window uint8
+
+// The windows. Each is separate, so that single rows never wait for bulk work in the client.
+const (
+	WindowRow Window = iota
+	WindowBatch
+	WindowScan
+	windowCount
+)
+
+var minWindowSizes = [windowCount]int{WindowRow: backloggedCallCount, WindowBatch: 2, WindowScan: 1}
+
+// windowState is a Window of one connection.
+type windowState struct {
+	// size is zero without a limit.
+	size int
+	// sentCount counts the unanswered calls that began an operation, and turnCount the admitted Turns.
+	sentCount, turnCount int
+	queue                admission.Queue
+}
+
+// bulkCall is an unanswered call that began an operation outside WindowRow.
+type bulkCall struct {
+	window Window
+	// sentCount is that of its window, with the call.
+	sentCount int
+}
+
+// backlogLimit sizes the windows of a connection by Little's law. Replies tell how long bulk work has
+// waited for a processor. A probe measures the wait in the socket, because other calls may be slow after they were read.
 type backlogLimit struct {
-	// unansweredCount includes the canceled calls that were sent.
+	// unansweredCount includes the canceled calls that were sent, as does bulkCalls.
 	unansweredCount int
-	isProbing       bool
-	probeTime       time.Time
-	// refusalEndTime lets a slow probe count while the next one is in flight.
-	refusalEndTime time.Time
-	// The Client has had readCount, which includes its slow writes, since silenceStart.
-	readCount    uint64
-	silenceStart time.Time
+	bulkCalls       map[uint32]bulkCall
+	windows         [windowCount]windowState
+	targetDelay     time.Duration
+
+	isProbing bool
+	probeTime time.Time
+	// probedCounts are the calls that were ahead of the probe.
+	probedCounts [windowCount]int
+	// calmDelay is the shortest round trip that the connection has had.
+	calmDelay time.Duration
 }
 
-func (l *backlogLimit) admitCall(now time.Time) (isAdmitted, needsProbe bool) {
-	isProbeOld := now.Sub(l.probeTime) > maxQueueDelay
-	isAdmitted = !now.Before(l.refusalEndTime) && (!l.isProbing || !isProbeOld)
-	needsProbe = isProbeOld && !l.isProbing
-	if needsProbe {
-		l.isProbing, l.probeTime, l.silenceStart = true, now, now
+func (l *backlogLimit) countCalls(window Window) int {
+	if window == WindowRow {
+		return l.unansweredCount - len(l.bulkCalls)
 	}
-	return isAdmitted, needsProbe
+	return l.windows[window].sentCount
 }
 
-// measureSilence returns for how long the probe in flight has seen no change of readCount.
-func (l *backlogLimit) measureSilence(now time.Time, readCount uint64) time.Duration {
-	if readCount != l.readCount {
-		l.readCount, l.silenceStart = readCount, now
+func (l *backlogLimit) hasRoom(window Window) bool {
+	state := &l.windows[window]
+	return state.size == 0 || l.countCalls(window)+state.turnCount < state.size
+}
+
+// shrinkWindow follows a wait of delay, which exceeds the target, behind callCount calls.
+func (l *backlogLimit) shrinkWindow(window Window, callCount int, delay time.Duration) {
+	size := max(int(time.Duration(callCount)*l.targetDelay/delay), minWindowSizes[window])
+	if state := &l.windows[window]; state.size == 0 || size < state.size {
+		state.size = size
 	}
-	return now.Sub(l.silenceStart)
+}
+
+// growWindow ends the limit once the calls need little of it.
+func (l *backlogLimit) growWindow(window Window, size int) {
+	if state := &l.windows[window]; state.queue.GetLength() == 0 && 4*(l.countCalls(window)+1) <= state.size {
+		state.size = 0
+	} else if state.size > 0 {
+		state.size = max(state.size, size)
+	}
+}
+
+// recordSent follows each call of a Client's SendWithTerms.
+func (l *backlogLimit) recordSent(callID uint32, terms Terms) {
+	l.targetDelay = min(max(terms.Timeout/4, minTargetDelay, l.targetDelay-l.targetDelay/8), maxTargetDelay)
+	if terms.Window == WindowRow || terms.HasBegun {
+		return
+	}
+	if l.bulkCalls == nil {
+		l.bulkCalls = map[uint32]bulkCall{}
+	}
+	l.windows[terms.Window].sentCount++
+	l.bulkCalls[callID] = bulkCall{terms.Window, l.windows[terms.Window].sentCount}
+}
+
+// recordReply follows each reply, and each call that was dropped unsent.
+func (l *backlogLimit) recordReply(reply header) {
+	call, isBulk := l.bulkCalls[reply.callID]
+	if !isBulk {
+		return
+	}
+	delete(l.bulkCalls, reply.callID)
+	state := &l.windows[call.window]
+	state.sentCount--
+	if delay := reply.getQueueDelay(); delay > l.targetDelay {
+		l.shrinkWindow(call.window, call.sentCount, delay)
+	} else if time.Duration(call.sentCount)*l.targetDelay >= time.Duration(state.size+1)*delay {
+		l.growWindow(call.window, state.size+1)
+	}
 }
 
 func (l *backlogLimit) finishProbe(now time.Time) {
-	l.isProbing, l.refusalEndTime = false, time.Time{}
-	if delay := now.Sub(l.probeTime); delay > maxQueueDelay {
-		l.refusalEndTime = now.Add(delay)
+	l.isProbing, l.calmDelay = false, min(l.calmDelay, now.Sub(l.probeTime))
+	delay := now.Sub(l.probeTime) - l.calmDelay
+	if delay <= l.targetDelay {
+		l.growWindow(WindowRow, int(time.Duration(l.probedCounts[WindowRow])*l.targetDelay/max(delay, l.targetDelay/2)))
+		return
+	}
+	for window := range windowCount {
+		l.shrinkWindow(window, l.probedCounts[window], delay)
 	}
 }
 
-// admitCallLocked applies the backlogLimit. The caller flushes the writer in either case.
-func (c *clientConn) admitCallLocked() bool {
-	if !c.client.limitsBacklog || !c.established || c.backlog.unansweredCount < backloggedCallCount {
-		return true
+// probeBacklogLocked precedes each call of SendWithTerms. The caller flushes the writer.
+func (c *clientConn) probeBacklogLocked() {
+	l := &c.backlog
+	if !c.established || l.unansweredCount < backloggedCallCount && l.windows[WindowRow].size == 0 {
+		return
 	}
 	now := time.Now()
-	isAdmitted, needsProbe := c.backlog.admitCall(now)
-	if silence := c.backlog.measureSilence(now, c.client.readCount+c.client.slowWriteCount.Load()); silence > maxProbeSilence {
-		c.failConnection(FailureTimeout, os.ErrDeadlineExceeded)
-	}
-	if needsProbe {
-		c.backlog.isProbing = c.enqueueCallLocked(header{kind: uint8(MethodProbe)}, nil, func([]byte, error) {
+	switch age := now.Sub(l.probeTime); {
+	case l.isProbing && age > l.calmDelay+l.targetDelay: // Its reply may take several times as long.
+		for window := range windowCount {
+			l.shrinkWindow(window, l.countCalls(window), l.targetDelay)
+		}
+		c.client.hasWindows.Store(true)
+	case !l.isProbing && (age > l.targetDelay/4 || l.windows[WindowRow].queue.GetLength() > 0):
+		for window := range windowCount {
+			l.probedCounts[window] = l.countCalls(window)
+		}
+		l.probeTime = now
+		l.isProbing = c.enqueueCallLocked(header{kind: uint8(MethodProbe)}, nil, func([]byte, error) {
 			c.client.mutex.Lock()
 			defer c.client.mutex.Unlock()
-			c.backlog.finishProbe(time.Now())
+			l.finishProbe(time.Now())
 		})
 	}
-	return isAdmitted
+}
+
+// admitTurnsLocked follows each change that may have made room in a window.
+func (c *clientConn) admitTurnsLocked() {
+	hasWindows := false
+	for window := range windowCount {
+		state := &c.backlog.windows[window]
+		for state.queue.GetLength() > 0 && (c.hasFailed.Load() || c.backlog.hasRoom(window)) && state.queue.AdmitNext() {
+			state.turnCount++
+		}
+		hasWindows = hasWindows || state.size > 0
+	}
+	if c.client.current == c && c.client.hasWindows.Load() != hasWindows {
+		c.client.hasWindows.Store(hasWindows)
+	}
+}
+
+// Turn is the position of a call in the queue of a full Window.
+type Turn struct {
+	*admission.Waiter
+	conn   *clientConn
+	window Window
+}
+
+// GetExcessCount returns zero if window has room, and otherwise one more than its waiters. A nil client has room.
+func (c *Client) GetExcessCount(window Window) int {
+	if c == nil || !c.hasWindows.Load() {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current.hasFailed.Load() || c.current.backlog.hasRoom(window) {
+		return 0
+	}
+	return c.current.backlog.windows[window].queue.GetLength() + 1
+}
+
+// RequestTurn queues a call for which GetExcessCount was positive. The caller waits for the
+// turn's decision, sends the call if it was admitted, and in any case calls FinishTurn.
+func (c *Client) RequestTurn(window Window, timeout time.Duration) *Turn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	conn := c.current
+	turn := &Turn{conn.backlog.windows[window].queue.AddWaiter(admission.Terms{Timeout: timeout}), conn, window}
+	conn.admitTurnsLocked()
+	return turn
+}
+
+// FinishTurn leaves the queue, or frees the room that the turn was given. It accepts a nil receiver.
+func (t *Turn) FinishTurn() {
+	if t == nil {
+		return
+	}
+	t.conn.client.mutex.Lock()
+	defer t.conn.client.mutex.Unlock()
+	state := &t.conn.backlog.windows[t.window]
+	if state.queue.RemoveWaiter(t.Waiter); t.Err == nil {
+		state.turnCount--
+		t.conn.admitTurnsLocked()
+	}
 }

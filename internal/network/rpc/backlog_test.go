@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,47 +8,124 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
 
-func TestSustainedOverloadKeepsGoodputAndEndsAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const serviceTime, timeout, duration = 100 * time.Millisecond, 10 * time.Second, 5 * time.Minute
-		_, server, client := startMemoryPair(t)
-		client.limitsBacklog = true
-		server.Handle(methodCustom, func(call *Call) {
-			time.Sleep(serviceTime)
-			call.Reply(make([]byte, replyBatchBytes))
+// callInWindow sends a call as the Go client does, and reports whether it succeeded within timeout.
+func callInWindow(client *Client, window Window, timeout time.Duration) bool {
+	deadline, expiry := time.Now().Add(timeout), time.After(timeout)
+	var turn *Turn
+	if client.GetExcessCount(window) > 0 {
+		turn = client.RequestTurn(window, timeout)
+		select {
+		case <-turn.Decided:
+		case <-expiry:
+		}
+		if !time.Now().Before(deadline) || turn.Err != nil {
+			turn.FinishTurn()
+			return false
+		}
+	}
+	done := make(chan error, 1)
+	pending := client.SendWithTerms(methodCustom, Terms{Terms: admission.Terms{Timeout: time.Until(deadline)}, Window: window}, nil, func(_ []byte, err error) { done <- err })
+	turn.FinishTurn()
+	select {
+	case err := <-done:
+		return err == nil
+	case <-expiry:
+		pending.CancelCall()
+		return false
+	}
+}
+
+// checkOverload offers factor times the capacity of a server that needs serviceTime for a call.
+func checkOverload(t *testing.T, client *Client, window Window, serviceTime, timeout time.Duration, factor int) {
+	var successCount atomic.Int64
+	var calls sync.WaitGroup
+	duration := 10 * timeout
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(serviceTime / time.Duration(factor)) {
+		calls.Go(func() {
+			if callInWindow(client, window, timeout) {
+				successCount.Add(1)
+			}
 		})
-		var successCount atomic.Int64
-		var calls sync.WaitGroup
-		for start := time.Now(); time.Since(start) < duration; time.Sleep(serviceTime / 2) {
-			calls.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), timeout)
-				defer cancel()
-				if _, err := client.Call(ctx, methodCustom, nil); err == nil {
-					successCount.Add(1)
-				}
+	}
+	endTime := time.Now()
+	calls.Wait()
+	require.Greater(t, successCount.Load(), int64(duration/serviceTime)*9/10)
+	requireEcho(t, client)
+	require.Less(t, time.Since(endTime), 2*time.Second+backloggedCallCount*serviceTime)
+}
+
+func TestSustainedOverloadKeepsGoodputAndEndsAtOnce(t *testing.T) {
+	for serviceTime, timeout := range map[time.Duration]time.Duration{100 * time.Millisecond: 10 * time.Second, time.Millisecond: 200 * time.Millisecond} {
+		for _, factor := range []int{2, 5} {
+			synctest.Test(t, func(t *testing.T) {
+				_, server, client := startMemoryPair(t)
+				server.Handle(methodCustom, func(call *Call) {
+					time.Sleep(serviceTime)
+					call.Reply(make([]byte, replyBatchBytes))
+				})
+				checkOverload(t, client, WindowRow, serviceTime, timeout, factor)
 			})
 		}
-		endTime := time.Now()
-		calls.Wait()
-		require.Greater(t, successCount.Load(), int64(duration/serviceTime)*9/10)
-		requireEcho(t, client)
-		require.Less(t, time.Since(endTime), timeout)
+	}
+}
+
+func TestQueueDelayLimitsOnlyItsWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime = 10 * time.Millisecond
+		_, server, client := startMemoryPair(t)
+		var freeTime time.Time
+		var maxDelay time.Duration
+		server.Handle(methodCustom, func(call *Call) {
+			delay := max(time.Until(freeTime), 0)
+			freeTime, maxDelay = time.Now().Add(delay+serviceTime), max(maxDelay, delay)
+			responder := call.Detach().WithQueueDelay(delay)
+			time.AfterFunc(delay+serviceTime, func() { responder.Reply(nil) })
+		})
+		time.AfterFunc(5*time.Second, func() {
+			require.Positive(t, client.GetExcessCount(WindowBatch))
+			require.Zero(t, client.GetExcessCount(WindowRow)+client.GetExcessCount(WindowScan))
+		})
+		checkOverload(t, client, WindowBatch, serviceTime, 2*time.Second, 5)
+		require.Less(t, maxDelay, 6*maxTargetDelay)
+		for range 2 {
+			require.True(t, callInWindow(client, WindowBatch, time.Second))
+		}
+		require.False(t, client.hasWindows.Load())
 	})
 }
 
 func TestCallsThatWaitInsideTheServerAreNoBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, server, client := startMemoryPair(t)
-		client.limitsBacklog = true
 		server.Handle(methodCustom, func(call *Call) { call.Detach() })
-		for range 2 * backloggedCallCount {
-			client.Send(methodCustom, nil, func([]byte, error) {})
+		for range 10 * backloggedCallCount {
+			require.Zero(t, client.GetExcessCount(WindowRow))
+			client.SendWithTerms(methodCustom, Terms{}, nil, func([]byte, error) {})
+			time.Sleep(maxTargetDelay)
 		}
-		for range 10 {
-			requireEcho(t, client)
-			time.Sleep(maxQueueDelay)
+	})
+}
+
+func TestTermsReachTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, server, client := startMemoryPair(t)
+		received := make(chan Terms)
+		server.Handle(methodCustom, func(call *Call) {
+			received <- call.GetTerms()
+			call.Reply(nil)
+		})
+		client.Send(methodCustom, nil, func([]byte, error) {})
+		require.Zero(t, <-received)
+		for sent, expected := range map[Terms]Terms{
+			{Terms: admission.Terms{Timeout: time.Second, HasBegun: true}}:      {Terms: admission.Terms{Timeout: 1001 * time.Millisecond, HasBegun: true}},
+			{Terms: admission.Terms{Timeout: 100 * time.Hour}, IsDelayed: true}: {Terms: admission.Terms{Timeout: maxTermsMilliseconds * time.Millisecond}, IsDelayed: true},
+		} {
+			client.SendWithTerms(methodCustom, sent, nil, func([]byte, error) {})
+			require.Equal(t, expected, <-received)
 		}
 	})
 }

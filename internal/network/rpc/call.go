@@ -178,6 +178,8 @@ type Responder struct {
 	memory admission.Reservation // of the request
 	// writeMemory replaces memory for a large write.
 	writeMemory *admission.WriteReservation
+	// queueMilliseconds is set by WithQueueDelay.
+	queueMilliseconds uint32
 }
 
 // IsCongested reports whether the caller has yet to read megabytes of replies.
@@ -196,7 +198,7 @@ func (r Responder) ReplyReserved(payload []byte, memory admission.Reservation) {
 		return
 	}
 	r.finishCall()
-	r.conn.writer.enqueueReservedFrame(header{callID: r.id}, payload, memory)
+	r.conn.writer.enqueueReservedFrame(header{callID: r.id, timeoutMilliseconds: r.queueMilliseconds}, payload, memory)
 	r.conn.flushOutsideBatch()
 }
 
@@ -222,7 +224,7 @@ func (r Responder) sendReply(code Code, payload []byte) {
 	r.finishCall()
 	switch {
 	case r.conn.hasEnded.Load():
-	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code)}, payload):
+	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code), timeoutMilliseconds: r.queueMilliseconds}, payload):
 		r.conn.server.flusher.flushReplies(r.conn)
 	default:
 		r.conn.cancel()

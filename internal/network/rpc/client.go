@@ -23,8 +23,8 @@ type Client struct {
 	address string
 	// identitySource is network, or nil.
 	identitySource IdentitySource
-	// limitsBacklog enables the backlogLimit of each connection.
-	limitsBacklog bool
+	// hasWindows is set while a Window of the current connection is limited.
+	hasWindows atomic.Bool
 
 	mutex     sync.Mutex // also guards the fields of clientConn that say so
 	current   *clientConn
@@ -80,7 +80,7 @@ func (c *Client) Call(ctx context.Context, method Method, payload []byte) ([]byt
 	}
 	var reply []byte
 	done := make(chan error, 1)
-	pending := c.sendRequest(request, payload, func(payload []byte, err error) {
+	pending := c.sendRequest(request, nil, payload, func(payload []byte, err error) {
 		reply = slices.Clone(payload)
 		done <- err
 	})
@@ -102,11 +102,12 @@ func (c *Client) Call(ctx context.Context, method Method, payload []byte) ([]byt
 // fails the call with CodeOverloaded, and a lost connection fails its calls in
 // send order.
 func (c *Client) Send(method Method, payload []byte, onReply func(payload []byte, err error)) PendingCall {
-	return c.sendRequest(header{kind: uint8(method)}, payload, onReply)
+	return c.sendRequest(header{kind: uint8(method)}, nil, payload, onReply)
 }
 
-func (c *Client) sendRequest(request header, payload []byte, onReply func([]byte, error)) PendingCall {
-	pending, writer, err := c.enqueueRequest(request, payload, onReply)
+// sendRequest has nil terms, unless it is called by SendWithTerms.
+func (c *Client) sendRequest(request header, terms *Terms, payload []byte, onReply func([]byte, error)) PendingCall {
+	pending, writer, err := c.enqueueRequest(request, terms, payload, onReply)
 	if err != nil {
 		go onReply(nil, err)
 	}
@@ -117,7 +118,7 @@ func (c *Client) sendRequest(request header, payload []byte, onReply func([]byte
 }
 
 // enqueueRequest returns the writer to flush if the connection is established.
-func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]byte, error)) (_ PendingCall, writer *frameWriter, _ error) {
+func (c *Client) enqueueRequest(request header, terms *Terms, payload []byte, onReply func([]byte, error)) (_ PendingCall, writer *frameWriter, _ error) {
 	if err := checkPayloadSize(len(payload)); err != nil {
 		return PendingCall{}, nil, err
 	}
@@ -130,12 +131,15 @@ func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]b
 	if conn.established {
 		writer = &conn.writer
 	}
-	if c.identitySource != nil && !conn.identifyLocked(c.identitySource) || !conn.admitCallLocked() {
-		return PendingCall{}, writer, ErrBacklog
+	if terms != nil {
+		conn.probeBacklogLocked()
 	}
-	if !conn.enqueueCallLocked(request, payload, onReply) {
+	if c.identitySource != nil && !conn.identifyLocked(c.identitySource) || !conn.enqueueCallLocked(request, payload, onReply) {
 		return PendingCall{}, writer, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
 			c.address, len(conn.pending), conn.writer.unwrittenBytes.Load())
+	}
+	if terms != nil {
+		conn.backlog.recordSent(conn.lastCallID, *terms)
 	}
 	return PendingCall{conn, conn.lastCallID}, writer, nil
 }

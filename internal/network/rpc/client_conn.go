@@ -28,8 +28,7 @@ type clientConn struct {
 	// hasFailed precedes the end of ctx, whose Err costs a cache miss for each request.
 	hasFailed atomic.Bool
 	node      atomic.Pointer[Node]
-	// These belong to the reader. hasExecutedNothing is set if the node refused the first call.
-	batchReplyCount    int
+	// hasExecutedNothing belongs to the reader, and is set if the node refused the first call.
 	hasExecutedNothing bool
 
 	// client.mutex guards these fields.
@@ -56,6 +55,7 @@ func startClientConn(client *Client) *clientConn {
 
 // runConnection returns after the connection has failed.
 func (c *clientConn) runConnection() {
+	dialTime := time.Now()
 	dialContext, cancel := transport.WithConnectTimeout(c.ctx, dialTimeout)
 	conn, err := c.client.network.Dial(dialContext, c.client.address)
 	if err != nil && dialContext.Err() != nil {
@@ -74,18 +74,23 @@ func (c *clientConn) runConnection() {
 		return
 	}
 	c.writer.attachConnection(conn, c.failEstablished)
-	c.markEstablished()
+	c.markEstablished(time.Since(dialTime))
 	c.writer.flushQueue()
 	c.failEstablished((&frameReader{handler: c}).readFrames(conn))
 }
 
 // markEstablished drops the requests that were canceled during the dial, whose
 // callers were told that they had not been sent, and enables writing.
-func (c *clientConn) markEstablished() {
+func (c *clientConn) markEstablished(dialDuration time.Duration) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.writer.retainFrames(func(h header) bool { return c.pending[h.callID] != nil })
-	c.established, c.backlog.unansweredCount = true, len(c.pending)
+	c.writer.retainFrames(func(h header) bool {
+		if c.pending[h.callID] == nil {
+			c.backlog.recordReply(header{callID: h.callID})
+		}
+		return c.pending[h.callID] != nil
+	})
+	c.established, c.backlog.unansweredCount, c.backlog.calmDelay = true, len(c.pending), dialDuration
 	close(c.ready)
 }
 
@@ -116,9 +121,19 @@ func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), est
 	return onReply, c.established
 }
 
+// removeAnsweredCall returns nil if the call was canceled.
+func (c *clientConn) removeAnsweredCall(reply header) (onReply func([]byte, error)) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	onReply = c.pending[reply.callID]
+	delete(c.pending, reply.callID)
+	c.backlog.unansweredCount--
+	c.backlog.recordReply(reply)
+	return onReply
+}
+
 func (c *clientConn) handleFrame(h header, payload []byte) error {
-	c.batchReplyCount++
-	switch onReply, _ := c.removeCall(h.callID); {
+	switch onReply := c.removeAnsweredCall(h); {
 	case Code(h.kind) == codeWrongNode:
 		if err := c.handleWrongNode(decodeError(codeWrongNode, payload)); onReply != nil {
 			onReply(nil, err)
@@ -140,8 +155,7 @@ func (c *clientConn) finishBatch() (needsEnd bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.client.readCount++
-	c.backlog.unansweredCount -= c.batchReplyCount
-	c.batchReplyCount = 0
+	c.admitTurnsLocked()
 	return len(c.pending) > 0 || c.isWatched
 }
 
@@ -172,6 +186,7 @@ func (c *clientConn) failPendingCalls() {
 	c.client.mutex.Lock()
 	pending, lastCallID, err := c.pending, c.lastCallID, c.newTransportError(c.established && !c.hasExecutedNothing)
 	c.pending = nil
+	c.admitTurnsLocked()
 	c.client.mutex.Unlock()
 	byDescendingAge := func(a, b uint32) int { return cmp.Compare(lastCallID-b, lastCallID-a) }
 	for _, callID := range slices.SortedFunc(maps.Keys(pending), byDescendingAge) {

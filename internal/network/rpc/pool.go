@@ -9,8 +9,7 @@ import (
 // Pool holds one Client per address. Traffic that must not queue behind other
 // traffic uses its own pool. It is safe for concurrent use.
 type Pool struct {
-	network       transport.Network
-	limitsBacklog bool
+	network transport.Network
 
 	mutex   sync.Mutex
 	clients map[string]*Client
@@ -22,14 +21,6 @@ func NewPool(network transport.Network) *Pool {
 	return &Pool{network: network, clients: map[string]*Client{}}
 }
 
-// NewLimitedPool returns an empty pool whose clients fail calls with ErrBacklog,
-// without sending them, while their server has a backlog.
-func NewLimitedPool(network transport.Network) *Pool {
-	p := NewPool(network)
-	p.limitsBacklog = true
-	return p
-}
-
 // GetClient returns the client of address. After Close, its calls fail.
 func (p *Pool) GetClient(address string) *Client {
 	p.mutex.Lock()
@@ -37,7 +28,7 @@ func (p *Pool) GetClient(address string) *Client {
 	client := p.clients[address]
 	if client == nil {
 		client = NewClient(p.network, address)
-		client.closed, client.limitsBacklog = p.closed, p.limitsBacklog
+		client.closed = p.closed
 		p.clients[address] = client
 	}
 	return client

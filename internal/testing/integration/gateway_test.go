@@ -57,7 +57,7 @@ func (f *fixture) runReversalTrial(ctx context.Context, table *bigtable.Table, k
 }
 
 // openGoogleTable uses emulator mode, in which the client looks for no credentials and contacts no metadata server.
-func (f *fixture) openGoogleTable(t *testing.T, options ...option.ClientOption) *bigtable.Table {
+func (f *fixture) openGoogleTable(t testing.TB, options ...option.ClientOption) *bigtable.Table {
 	t.Setenv("BIGTABLE_EMULATOR_HOST", f.GetGatewayAddress())
 	t.Setenv("CBT_ENABLE_DIRECTPATH", "false")
 	googleClient, err := bigtable.NewClientWithConfig(t.Context(), "project", "instance", bigtable.ClientConfig{MetricsProvider: bigtable.NoopMetricsProvider{}}, options...)

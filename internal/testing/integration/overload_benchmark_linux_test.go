@@ -1,0 +1,208 @@
+package integration
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
+)
+
+var (
+	overloadFactor      = flag.Float64("overload-factor", 5, "offered load of BenchmarkOverload, as a multiple of the capacity")
+	overloadDuration    = flag.Duration("overload-duration", 12*time.Second, "duration of that load")
+	overloadTimeout     = flag.Duration("overload-timeout", 5*time.Second, "timeout of its calls; 0 for none")
+	overloadClientCount = flag.Int("overload-clients", 64, "number of its clients")
+)
+
+const (
+	overloadRowsPerRegion = 20_000
+	// maxPendingCount bounds the calls in flight. Further ones are not offered.
+	maxPendingCount = 150_000
+)
+
+// startCall calls onDone once, on another goroutine, with the error of a call or of its check.
+type startCall func(ctx context.Context, clientIndex int, onDone func(error))
+
+func runOnGoroutine(call func(ctx context.Context, clientIndex int) error) startCall {
+	return func(ctx context.Context, clientIndex int, onDone func(error)) {
+		go func() { onDone(call(ctx, clientIndex)) }()
+	}
+}
+
+// BenchmarkOverload offers each kind of call at a multiple of the rate that a closed loop achieves.
+// All nodes share the first core and the callers get the others. It reports the goodput of the load's
+// second half, the latency of gets beside it, and that of the same calls from 2 s after it. See journal/goodput.md.
+func BenchmarkOverload(b *testing.B) {
+	for _, kind := range []string{"get", "put", "multi_get", "batch", "scan", "count", "aggregate", "gateway_get", "gateway_batch", "gateway_scan"} {
+		b.Run(kind, func(b *testing.B) {
+			f := newFixture(b, localcluster.Options{ServerCount: 3, Gateway: strings.HasPrefix(kind, "gateway")})
+			require.NoError(b, f.writeBatch(writerCount*overloadRowsPerRegion, func(index int) *client.Mutation {
+				return newRowMutation(getSpreadKey(index), 1).Set(family, "n", []byte("1.5"))
+			}))
+			tables := make([]*client.Table, *overloadClientCount)
+			for index := range tables {
+				tables[index] = f.openClient().Table(tableName).WithRowReuse()
+			}
+			f.pinNodesToOneCore()
+			f.measureOverload(b, f.newOverloadCall(kind, tables), f.newOverloadCall("get", tables))
+		})
+	}
+}
+
+func (f *fixture) pinNodesToOneCore() {
+	var allowed unix.CPUSet
+	require.NoError(f.t, unix.SchedGetaffinity(0, &allowed))
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	require.GreaterOrEqual(f.t, len(cores), 3, "cores for the nodes and the callers")
+	pinProcess := func(pid string, cores ...string) {
+		// taskset fails if a thread ends meanwhile.
+		require.Eventually(f.t, func() bool {
+			return exec.Command("taskset", "-a", "-p", "-c", strings.Join(cores, ","), pid).Run() == nil
+		}, waitTimeout, time.Millisecond)
+	}
+	for _, name := range slices.Concat(f.ListServerNames(), f.ListCoordinatorNames(), f.ListGatewayNames()) {
+		node, err := f.GetNode(name)
+		require.NoError(f.t, err)
+		pids, err := exec.Command("pgrep", "-g", strconv.Itoa(node.PID)).Output()
+		require.NoError(f.t, err)
+		for pid := range strings.FieldsSeq(string(pids)) {
+			pinProcess(pid, cores[0])
+		}
+	}
+	pinProcess(strconv.Itoa(os.Getpid()), cores[1:]...)
+	f.t.Cleanup(func() { pinProcess(strconv.Itoa(os.Getpid()), cores...) })
+}
+
+// openLoop starts calls at a fixed rate, whatever their latency.
+type openLoop struct {
+	pendingCount, offeredCount, successCount, failureCount atomic.Int64
+	mutex                                                  sync.Mutex
+	latencies                                              []time.Duration
+}
+
+func newOverloadContext(b *testing.B) (context.Context, context.CancelFunc) {
+	if *overloadTimeout == 0 {
+		return b.Context(), func() {}
+	}
+	return context.WithTimeout(context.Background(), *overloadTimeout)
+}
+
+func (l *openLoop) offerCalls(b *testing.B, call startCall, rate float64, duration time.Duration) {
+	start := time.Now()
+	for offset := 0.0; offset < duration.Seconds() && time.Since(start) < duration; offset += rand.ExpFloat64() / rate {
+		if delay := time.Duration(offset*float64(time.Second)) - time.Since(start); delay > 500*time.Microsecond {
+			time.Sleep(delay)
+		}
+		if l.pendingCount.Load() >= maxPendingCount {
+			continue
+		}
+		l.pendingCount.Add(1)
+		l.offeredCount.Add(1)
+		ctx, cancel := newOverloadContext(b)
+		startTime := time.Now()
+		call(ctx, rand.IntN(*overloadClientCount), func(err error) {
+			cancel()
+			defer l.pendingCount.Add(-1)
+			if err == nil {
+				l.successCount.Add(1)
+			} else if l.failureCount.Add(1); errors.Is(err, errWrongReply) {
+				b.Error(err)
+			}
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.latencies = append(l.latencies, time.Since(startTime))
+		})
+	}
+}
+
+// getPercentile waits for the calls, and returns milliseconds.
+func (l *openLoop) getPercentile(percent int) float64 {
+	for l.pendingCount.Load() > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	slices.Sort(l.latencies)
+	return l.latencies[len(l.latencies)*percent/100].Seconds() * 1000
+}
+
+// measureCapacity returns the calls a second of a closed loop.
+func measureCapacity(b *testing.B, call startCall, callerCount int) float64 {
+	const warmupDuration, duration = time.Second, 3 * time.Second
+	var callers sync.WaitGroup
+	var successCount atomic.Int64
+	start := time.Now()
+	for index := range callerCount {
+		callers.Go(func() {
+			for done := make(chan error, 1); time.Since(start) < warmupDuration+duration; {
+				call(b.Context(), index%*overloadClientCount, func(err error) { done <- err })
+				if assert.NoError(b, <-done) && time.Since(start) > warmupDuration {
+					successCount.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	return float64(successCount.Load()) / (time.Since(start) - warmupDuration).Seconds()
+}
+
+func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
+	const getRate, calmDelay, calmDuration = 300, 2 * time.Second, 2 * time.Second
+	capacity := measureCapacity(b, call, 64)
+	if capacity > 3000 { // Small calls need more callers to saturate the nodes.
+		capacity = max(capacity, measureCapacity(b, call, 512))
+	}
+	var before, load, gets, after openLoop
+	before.offerCalls(b, call, capacity/5, calmDuration)
+	var group sync.WaitGroup
+	group.Go(func() { load.offerCalls(b, call, *overloadFactor*capacity, *overloadDuration) })
+	group.Go(func() { gets.offerCalls(b, get, getRate, *overloadDuration) })
+	time.Sleep(*overloadDuration / 2)
+	firstHalfCount, start := load.successCount.Load(), time.Now()
+	states := make(chan []string)
+	go func() { states <- f.sampleStates(*overloadDuration / 2) }()
+	group.Wait()
+	b.ReportMetric(100*float64(load.successCount.Load()-firstHalfCount)/time.Since(start).Seconds()/capacity, "goodput-%")
+	new(openLoop).offerCalls(b, call, capacity/5, calmDelay)
+	b.ReportMetric(float64(load.pendingCount.Load()), "pending-after-2s")
+	after.offerCalls(b, call, capacity/5, calmDuration)
+	b.ReportMetric(capacity, "capacity/s")
+	b.ReportMetric(float64(load.offeredCount.Load())/overloadDuration.Seconds()/capacity, "offered-factor")
+	b.ReportMetric(gets.getPercentile(99), "get-p99-ms")
+	b.ReportMetric(before.getPercentile(99), "before-p99-ms")
+	b.ReportMetric(after.getPercentile(99), "after-p99-ms")
+	b.ReportMetric(float64(gets.failureCount.Load()+after.failureCount.Load()), "other-failures")
+	b.ReportMetric(0, "ns/op")
+	b.Log("states:", <-states)
+}
+
+func (f *fixture) sampleStates(duration time.Duration) (states []string) {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second) {
+		status, err := f.client.GetStatus(f.t.Context())
+		if err != nil {
+			return append(states, fmt.Sprint(err))
+		}
+		states = append(states, status.Health)
+	}
+	return states
+}
