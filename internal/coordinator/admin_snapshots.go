@@ -7,21 +7,14 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// These bound the memory of the coordinators, which hold every part. A drop is never refused.
-const maxSnapshotCount, maxPartCount, maxTotalPartBytes = 1000, 200_000, 768 << 20
-
-// estimatePartBytes returns the memory of a decoded part.
-func estimatePartBytes(part metastore.SnapshotPart) int {
-	const referenceOverheadBytes = 200
-	return proto.Size(part.SnapshotPart) + referenceOverheadBytes*len(part.Manifest.ListAllFiles())
-}
+// These bound the memory of the coordinators, which hold every part, and the size of the metastore. The bases
+// of restores to an instant have maxPartStoredBytes of their own. A drop is never refused.
+const maxSnapshotCount, maxPartMemoryBytes, maxPartStoredBytes = 1000, 1 << 30, 1 << 30
 
 // getSnapshotByName returns the zero value if no snapshot has name.
 func (c clusterView) getSnapshotByName(name string) metastore.Snapshot {
@@ -116,8 +109,8 @@ func (a *admin) allocateSnapshotID(ctx context.Context, name string, partCount i
 		return 0, rpc.Errorf(rpc.CodeInvalid, "snapshot name %.200q must have 1 to 128 letters, digits, '_', '-' or '.', and not start with '-' or '.'", name)
 	}
 	if queryCluster(a.tracker, func(c clusterView) bool { return !c.hasRoomForSnapshot(partCount) }) {
-		return 0, rpc.Errorf(rpc.CodeInvalid, "snapshot %q would exceed the limit of %d snapshots, or of %d regions or %d MiB of manifests in snapshots and dropped tables; drop one first",
-			name, maxSnapshotCount, maxPartCount, maxTotalPartBytes>>20)
+		return 0, rpc.Errorf(rpc.CodeInvalid, "snapshot %q would exceed the limit of %d snapshots, or the %d MiB of metadata or %d MiB of coordinator memory for the manifests of snapshots and dropped tables; drop one first",
+			name, maxSnapshotCount, maxPartStoredBytes>>20, maxPartMemoryBytes>>20)
 	}
 	return a.store.AllocateID(ctx)
 }
@@ -137,11 +130,18 @@ func (c clusterView) hasRoomForSnapshot(partCount int) bool {
 			snapshotCount++
 		}
 	}
-	return snapshotCount < maxSnapshotCount && c.hasRoomForParts(partCount)
+	return snapshotCount < maxSnapshotCount && c.sumPartBytes(false) < maxPartStoredBytes &&
+		c.PartMemoryBytes+partCount*metastore.PartOverheadBytes < maxPartMemoryBytes
 }
 
-func (c clusterView) hasRoomForParts(partCount int) bool {
-	return len(c.Parts)+partCount <= maxPartCount && c.partBytes < maxTotalPartBytes
+// sumPartBytes returns the encoded size of the parts of the bases, or of all other snapshots.
+func (c clusterView) sumPartBytes(isRestoreBase bool) (byteCount int) {
+	for id, snapshot := range c.Snapshots {
+		if snapshot.IsRestoreBase == isRestoreBase {
+			byteCount += c.partBytesBySnapshot[id]
+		}
+	}
+	return byteCount
 }
 
 func (a *admin) dropSnapshot(ctx context.Context, request *pb.AdminRequest, name string) error {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -27,8 +29,8 @@ type index struct {
 	regionsByTable idSets
 	// partsByHolder and partsBySnapshot hold the ids of snapshot parts.
 	partsByHolder, partsBySnapshot idSets
-	// partBytes is the sum of estimatePartBytes.
-	partBytes int
+	// partBytesBySnapshot has the encoded size of each snapshot's parts.
+	partBytesBySnapshot map[uint64]int
 	// schemaCounts counts the manifests at each version of a table's schema.
 	schemaCounts     map[schemaID]int
 	liveIncarnations map[uint64]*liveIncarnation
@@ -85,7 +87,8 @@ func (s idSets) setHolders(manifest *pb.Manifest, id uint64, isMember bool) {
 func newIndex() *index {
 	return &index{
 		regionsByOwner: idSets{}, regionsByHolder: idSets{}, regionsByLog: idSets{}, regionsByTable: idSets{},
-		partsByHolder: idSets{}, partsBySnapshot: idSets{}, displacedRegions: idSets{}, restartCounts: map[uint64]int{}, formerOwners: map[uint64]uint64{},
+		partsByHolder: idSets{}, partsBySnapshot: idSets{}, partBytesBySnapshot: map[uint64]int{},
+		displacedRegions: idSets{}, restartCounts: map[uint64]int{}, formerOwners: map[uint64]uint64{},
 		schemaCounts: map[schemaID]int{}, liveIncarnations: map[uint64]*liveIncarnation{}, restartTimes: map[uint64]time.Time{},
 	}
 }
@@ -173,10 +176,13 @@ func (x *index) setPart(part metastore.SnapshotPart, isPresent bool) {
 	if part.SnapshotPart != nil {
 		x.partsBySnapshot.setMembership(part.SnapshotId, part.GetID(), isPresent)
 		x.partsByHolder.setHolders(part.Manifest, part.GetID(), isPresent)
-		if isPresent {
-			x.partBytes += estimatePartBytes(part)
-		} else {
-			x.partBytes -= estimatePartBytes(part)
+		switch {
+		case isPresent:
+			x.partBytesBySnapshot[part.SnapshotId] += proto.Size(part.SnapshotPart)
+		case len(x.partsBySnapshot[part.SnapshotId]) > 0:
+			x.partBytesBySnapshot[part.SnapshotId] -= proto.Size(part.SnapshotPart)
+		default:
+			delete(x.partBytesBySnapshot, part.SnapshotId)
 		}
 	}
 }

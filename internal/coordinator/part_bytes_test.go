@@ -11,12 +11,12 @@ import (
 )
 
 func TestLargeManifestsUseUpTheRoomForSnapshots(t *testing.T) {
-	view := clusterView{State: &metastore.State{}, index: &index{partsByHolder: idSets{}, partsBySnapshot: idSets{}}}
+	view := clusterView{State: &metastore.State{Snapshots: map[uint64]metastore.Snapshot{0: {Snapshot: &pb.Snapshot{}}}}, index: newIndex()}
 	files := slices.Repeat([]*pb.FileReference{{File: &pb.StoredFile{}, StartKey: make([]byte, 4<<10), EndKey: make([]byte, 4<<10)}}, 128)
 	newPart := func(id uint64) metastore.SnapshotPart {
 		return metastore.SnapshotPart{SnapshotPart: &pb.SnapshotPart{Manifest: &pb.Manifest{RegionId: id, Files: files}}}
 	}
-	const partCount = maxTotalPartBytes >> 20
+	const partCount = maxPartStoredBytes >> 20
 	for id := range uint64(partCount) {
 		view.setPart(newPart(id), true)
 	}
@@ -24,5 +24,7 @@ func TestLargeManifestsUseUpTheRoomForSnapshots(t *testing.T) {
 	for id := range uint64(partCount / 10) {
 		view.setPart(newPart(id), false)
 	}
-	require.True(t, view.hasRoomForSnapshot(1))
+	require.True(t, view.hasRoomForSnapshot(300_000))
+	view.PartMemoryBytes = maxPartMemoryBytes
+	require.False(t, view.hasRoomForSnapshot(1))
 }

@@ -72,7 +72,7 @@ func (l *leader) startRestoreBaseTasks(c clusterView, now *pb.ClockReading) {
 		}
 	}
 	for id, table := range c.Tables {
-		if keepsChanges(table.Table) && !hasRecentBase[id] && clusterTime != 0 && c.hasRoomForBase(id) && c.isSchemaApplied(table.Table) {
+		if keepsChanges(table.Table) && !hasRecentBase[id] && clusterTime != 0 && c.hasRoomForBase() && c.isSchemaApplied(table.Table) {
 			l.tasks.startTask("create restore base", id, func(ctx context.Context, id uint64) error { return l.admin.createRestoreBase(ctx, id, table.Name) })
 		}
 	}
@@ -130,20 +130,12 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 }
 
 // hasRoomForBase counts only the parts of bases, so that no other snapshot or dropped table ends the restores to an instant.
-func (c clusterView) hasRoomForBase(tableID uint64) bool {
-	partCount := len(c.regionsByTable[tableID])
-	for id, snapshot := range c.Snapshots {
-		if snapshot.IsRestoreBase {
-			partCount += len(c.partsBySnapshot[id])
-		}
-	}
-	return partCount <= maxPartCount
-}
+func (c clusterView) hasRoomForBase() bool { return c.sumPartBytes(true) < maxPartStoredBytes }
 
 // listTablesWithoutBases returns the names of the tables with a change retention that have no room for their next base.
 func (c clusterView) listTablesWithoutBases() (names []string) {
-	for id, table := range c.Tables {
-		if keepsChanges(table.Table) && !c.hasRoomForBase(id) {
+	for _, table := range c.Tables {
+		if keepsChanges(table.Table) && !c.hasRoomForBase() {
 			names = append(names, table.Name)
 		}
 	}
@@ -191,12 +183,12 @@ func (a *admin) waitForRestoreBase(ctx context.Context, definition *pb.Table) er
 		if newest != nil && (hasDefinition(newest, definition) || hasDefinition(newest, table)) {
 			return true
 		}
-		hasRoom = isPending || c.hasRoomForBase(tableID)
+		hasRoom = isPending || c.hasRoomForBase()
 		return !hasRoom
 	})
 	if !hasRoom {
-		a.events.recordEvent("snapshot", "", "table %s cannot be restored to an instant: restore bases hold the limit of %d regions",
-			a.tracker.getCatalog().GetTable(tableID).GetName(), maxPartCount)
+		a.events.recordEvent("snapshot", "", "table %s cannot be restored to an instant: restore bases hold the limit of %d MiB of manifests",
+			a.tracker.getCatalog().GetTable(tableID).GetName(), maxPartStoredBytes>>20)
 	}
 	return err
 }

@@ -15,16 +15,12 @@ import (
 func TestOnlyBasesUseUpTheRoomForBases(t *testing.T) {
 	const tableID, snapshotID = 1, 2
 	table := &pb.Table{Id: tableID, Name: "readings", State: pb.Table_STATE_READY, Schema: &pb.Schema{ChangeRetentionMicroseconds: 1}}
-	snapshot, partIDs := &pb.Snapshot{Id: snapshotID}, map[uint64]struct{}{}
+	snapshot := &pb.Snapshot{Id: snapshotID}
 	view := clusterView{State: &metastore.State{
 		Tables: map[uint64]metastore.Table{tableID: {Table: table}}, Snapshots: map[uint64]metastore.Snapshot{snapshotID: {Snapshot: snapshot}},
-		Parts: map[uint64]metastore.SnapshotPart{},
-	}, index: &index{regionsByTable: map[uint64]map[uint64]struct{}{tableID: {1: {}}}, partsBySnapshot: map[uint64]map[uint64]struct{}{snapshotID: partIDs}}}
-	for id := range uint64(maxPartCount) {
-		partIDs[id], view.Parts[id] = struct{}{}, metastore.SnapshotPart{}
-	}
+	}, index: &index{partBytesBySnapshot: map[uint64]int{snapshotID: maxPartStoredBytes}}}
 	require.False(t, view.hasRoomForSnapshot(1))
-	require.True(t, view.hasRoomForBase(tableID))
+	require.True(t, view.hasRoomForBase())
 	require.Empty(t, view.listTablesWithoutBases())
 
 	snapshot.IsRestoreBase = true

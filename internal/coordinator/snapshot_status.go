@@ -118,7 +118,7 @@ func addRetentionStatus(status *pb.ClusterStatus, report *retentionReport, sampl
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf(format, arguments...))
 	}
 	for _, name := range report.tablesWithoutBases {
-		addWarning("restores of table %s to an instant will end: restore bases hold the limit of %d regions; remove the change retention of a table", name, maxPartCount)
+		addWarning("restores of table %s to an instant will end: restore bases hold the limit of %d MiB of manifests; remove the change retention of a table", name, maxPartStoredBytes>>20)
 	}
 	for _, listed := range report.snapshots {
 		snapshot := metastore.Snapshot{Snapshot: listed.Snapshot}

@@ -28,7 +28,8 @@ type Mirror struct {
 	state    State // written only by Run, which may read it without the mutex
 	advanced syncutil.Broadcast
 
-	clusterID atomic.Uint64
+	clusterID  atomic.Uint64
+	references referencePool // used only by Run
 }
 
 // NewMirror returns an empty mirror at revision zero. onChange, unless nil, is
@@ -80,8 +81,13 @@ func (m *Mirror) applyEvents(events []Event, revision int64) error {
 			m.clusterID.Store(id.GetValue())
 		}
 	}
+	for id, part := range update.Parts {
+		m.references.addPart(part)
+		m.references.removePart(m.state.Parts[id])
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.state.PartMemoryBytes = m.references.memoryBytes
 	if invariants.Enabled {
 		invariants.Assert(revision >= m.state.Revision, "mirror went from revision %d to %d", m.state.Revision, revision)
 	}

@@ -22,6 +22,8 @@ type State struct {
 	Activations map[uint64]Activation
 	Snapshots   map[uint64]Snapshot
 	Parts       map[uint64]SnapshotPart
+	// PartMemoryBytes estimates the memory of Parts, which share their file references.
+	PartMemoryBytes int
 }
 
 // Change is the difference in one record. Old is the zero value for a created
