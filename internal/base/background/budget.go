@@ -5,7 +5,8 @@
 // classes that are active divide it by weight. See journal/background-budget.md.
 //
 // Invariants:
-//   - The classes together receive at most the rate, and none is starved.
+//   - The classes together receive at most the rate, and none is starved. Only the argument of
+//     SetMinRepairRate may add to it.
 //   - The rate is at least FloorBytesPerSecond, and lastCopyFloorFactor times that while a
 //     last copy is repaired.
 //   - Without reads, each class receives the maximum rate.
@@ -69,6 +70,8 @@ type Budget struct {
 	mutex   sync.Mutex
 	rate    float64
 	classes [classCount]classState
+	// minRepairRate is in bytes per second.
+	minRepairRate float64
 	// windowBytes is the part of grantedBytes since the rate was last adjusted.
 	grantedBytes, windowBytes uint64
 }
@@ -140,7 +143,17 @@ func (b *Budget) getClassRate(class Class, now time.Time) float64 {
 	if class >= ClassCompaction {
 		return min(rate, float64(max(FloorBytesPerSecond/2, runtime.GOMAXPROCS(0)*compactionBytesPerProcessor)))
 	}
+	if class <= ClassRepair {
+		return max(rate, min(b.minRepairRate, b.maxRate))
+	}
 	return rate
+}
+
+// SetMinRepairRate sets the rate that repair receives whatever the latency of reads.
+func (b *Budget) SetMinRepairRate(bytesPerSecond float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.minRepairRate = bytesPerSecond
 }
 
 // RecordRead tells the budget that the server has answered a read.

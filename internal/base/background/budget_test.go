@@ -96,6 +96,16 @@ func TestNoisyMachineRepairsAtTheFloorAndLastCopiesFirst(t *testing.T) {
 	})
 }
 
+func TestRepairKeepsItsMinimumRateBesideOtherClasses(t *testing.T) {
+	runMachine(t, 0, func(m *machine) {
+		const minRate = 100 << 20
+		m.SetMinRepairRate(minRate)
+		rates := m.measureRates(ClassRepair, ClassFlush, ClassBulk)
+		require.InEpsilon(t, minRate, rates[0], 0.05)
+		require.Less(t, rates[1]+rates[2], float64(FloorBytesPerSecond))
+	})
+}
+
 func TestUnhurriedWorkIsFastOnlyWithoutReads(t *testing.T) {
 	runMachine(t, MaxBytesPerSecond, func(m *machine) {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))

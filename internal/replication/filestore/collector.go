@@ -90,6 +90,7 @@ func (s *Store) collectGarbage(ctx context.Context) error {
 		return fmt.Errorf("list file references: %w", err)
 	}
 	s.runLocked(func() { s.references = files })
+	s.config.Background.SetMinRepairRate(computeMinRepairRate(files, s.config.Membership.ListServers()))
 	isReferenced := indexFiles(files)
 	for _, c := range candidates {
 		if ctx.Err() != nil {

@@ -2,16 +2,37 @@ package filestore
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 // roundTripTimeout is what the round trip to a silent peer counts as.
 const roundTripTimeout = 100 * time.Millisecond
+
+// maxRepairDuration leaves the grace period, and a margin for uneven shares, within two hours.
+const maxRepairDuration = 100 * time.Minute
+
+// computeMinRepairRate returns the bytes per second at which the peers of a lost server rebuild its copies within
+// maxRepairDuration, if it stored as much as this one, which has files. Each peer sends its share, and may
+// receive as much. See journal/repair-rate.md.
+func computeMinRepairRate(files []*pb.StoredFile, servers []*pb.Server) float64 {
+	var storedBytes uint64
+	isCounted := make(map[fileID]bool, len(files))
+	for _, file := range files {
+		if id := getFileID(file); !isCounted[id] {
+			storedBytes, isCounted[id] = storedBytes+file.SizeBytes, true
+		}
+	}
+	liveCount := len(slices.DeleteFunc(slices.Clone(servers), func(server *pb.Server) bool { return !server.Live }))
+	peerCount := min(max(liveCount, 1), (placement.ReplicaCount-1)*placement.CopysetCount)
+	return 2 * float64(storedBytes) / float64(peerCount) / maxRepairDuration.Seconds()
+}
 
 // isThrottled reports whether the sender and the receiver charge a copy to their budgets.
 // A new file is charged as its rows are written.

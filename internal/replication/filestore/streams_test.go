@@ -81,3 +81,33 @@ func TestCopyRateFallsOnlyWhileReadsSuffer(t *testing.T) {
 		require.InEpsilon(t, background.FloorBytesPerSecond, measureRate(0), 0.1)
 	})
 }
+
+func TestTwelvePeersRebuildFourTerabytesInTwoHoursBesideSlowReads(t *testing.T) {
+	const storedBytes, peerCount = 4e12, 12
+	runCluster(t, peerCount+2, func(t *testing.T, c *testCluster) {
+		store := c.nodes[1].store
+		budget := store.config.Background
+		go budget.Run(t.Context(), store.NewProbe())
+		c.addRegion(1, 2, 3).flushFile(100, nil)
+		large := &pb.FileReference{File: &pb.StoredFile{Number: 1 << 40, SizeBytes: storedBytes, ReplicaServerIds: []uint64{1}}}
+		c.mutex.Lock()
+		c.regions = append(c.regions, &testRegion{manifest: &pb.Manifest{Files: []*pb.FileReference{large, large}}})
+		c.mutex.Unlock()
+		time.Sleep(time.Minute)
+		byteCount := 0
+		for start := time.Now(); time.Since(start) < 10*time.Second; {
+			require.NoError(t, store.acquireChunk(t.Context(), pb.FilePurpose_FILE_PURPOSE_REPAIR, chunkBytes/8))
+			budget.RecordRead()
+			if time.Since(start) > 2*time.Second { // The first reads would count as calm.
+				budget.RecordDiskRead(5 * time.Millisecond)
+			}
+			if time.Since(start) > 9*time.Second {
+				byteCount += chunkBytes / 8
+			}
+		}
+		// A peer's budget pays for what it sends and for what it receives.
+		duration := maxRepairGracePeriod + time.Duration(2*storedBytes/peerCount/float64(byteCount))*time.Second
+		require.Less(t, duration, 2*time.Hour)
+		require.Greater(t, duration, 90*time.Minute)
+	})
+}
