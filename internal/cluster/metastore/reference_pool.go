@@ -8,7 +8,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// The memory of a decoded part, of a distinct file reference and of a pointer to one, beyond their encodings.
+// PartOverheadBytes is the memory of a decoded part beyond its encoding. The others are that of a
+// distinct file reference, and of a pointer to one.
 const PartOverheadBytes, referenceOverheadBytes, pointerBytes = 1000, 350, 12
 
 // referencePool lets the parts of a mirror share equal file references. Most files of a
