@@ -166,7 +166,7 @@ func TestDrainCostsFewRedirects(t *testing.T) {
 				}
 				require.LessOrEqual(t, int(table.client.GetCounters().RedirectCount-initialCount), testCase.maxRedirectCount)
 			}
-			require.LessOrEqual(t, int(table.client.GetCounters().CatalogRequestCount), 2, "the load and the standing poll")
+			require.LessOrEqual(t, int(table.client.GetCounters().CatalogRequestCount), 3, "the load, the poll that reports the added servers, and its renewal")
 		})
 	}
 }
