@@ -53,8 +53,10 @@ func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys ro
 	if err := e.advanceManifestClock(adopted.Manifest, table); err != nil {
 		return Adoption{}, err
 	}
-	var err error
-	adopted.AdoptedCounts, err = e.checkRows(ctx, source, adopted.Manifest, concurrency)
+	err := e.checkIndexes(ctx, source, concurrency)
+	if err == nil {
+		adopted.AdoptedCounts, err = e.checkRows(ctx, source, adopted.Manifest, concurrency)
+	}
 	mayHaveDroppedFamily := source.SchemaChange != nil && !isExtension(schema, source.Schema)
 	if err != nil || isExtension(source.Schema, schema) && !mayHaveDroppedFamily {
 		return adopted, err
@@ -93,6 +95,25 @@ func (e *Engine) advanceManifestClock(manifest *pb.Manifest, table *pb.Table) er
 	}
 	manifest.AdvanceClock(table.GetRestoreTime(now))
 	return nil
+}
+
+// checkIndexes fails if a get or a scan could miss a row that checkRows finds.
+func (e *Engine) checkIndexes(ctx context.Context, source *pb.Manifest, concurrency int) error {
+	set := e.newSourceSet(source, nil, nil, nil)
+	defer set.releaseReference()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(concurrency, 1))
+	for _, listed := range set.files {
+		group.Go(func() error {
+			checker := rowChecker{pacer: output{job: e.newJob(ctx, row.Range{}, source, pb.FilePurpose_FILE_PURPOSE_BULK)}}
+			listed.reader.MarkForeign()
+			return listed.reader.CheckIndex(func(byteCount int) error {
+				checker.paceBytes(byteCount)
+				return ctx.Err()
+			})
+		})
+	}
+	return group.Wait()
 }
 
 func (e *Engine) checkRows(ctx context.Context, source, adopted *pb.Manifest, concurrency int) (AdoptedCounts, error) {
@@ -170,12 +191,16 @@ func (c *rowChecker) Add(delta *row.Delta) error {
 	}
 }
 
-func (c *rowChecker) checkCells(cells *row.Row) error {
-	if c.pacer.paceBytes(len(cells.Key)+len(cells.Layout)+len(cells.Data)) && c.pacer.job.engine.config.Background.HasReads() {
+func (c *rowChecker) paceBytes(byteCount int) {
+	if c.pacer.paceBytes(byteCount) && c.pacer.job.engine.config.Background.HasReads() {
 		// A check never waits for I/O, and the kernel queues waking threads behind a busy
 		// one for milliseconds. time.Sleep would last a millisecond. See journal/backups.md.
 		_, _ = unix.Select(0, nil, nil, nil, &unix.Timeval{Usec: 1})
 	}
+}
+
+func (c *rowChecker) checkCells(cells *row.Row) error {
+	c.paceBytes(len(cells.Key) + len(cells.Layout) + len(cells.Data))
 	for c.cells.Reset(cells); c.cells.readCell(); {
 		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(c.schema.FindFamily(cell.Family), cell.Timestamp, c.cells.newerCount) < c.expiryTime {
 			c.counts.ExpiredCellCount++

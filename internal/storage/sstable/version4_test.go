@@ -85,6 +85,9 @@ func checkFile(t *testing.T, random *rand.Rand, file *sstabletest.File, deltas [
 			expected = slices.DeleteFunc(slices.Clone(deltas), func(delta row.Delta) bool { return !bounds.Contains(delta.Key) })
 		}
 		source, request := file.Open(bounds, blockcache.New(int64(random.IntN(2))<<23)), newRequest()
+		if round < 2 {
+			require.NoError(t, file.Open(bounds, blockcache.New(0)).CheckIndex(func(int) error { return nil }))
+		}
 		if round == 0 {
 			source.MarkForeign()
 			requireEqualDeltas(t, deltas, listDeltas(t, source, request, nil, nil))
