@@ -1,0 +1,28 @@
+package replicate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+)
+
+func TestCopyFollowsTheErasureDeadline(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		requireFollowed := func(deadline time.Duration, replicate func()) {
+			require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ErasureDeadline: &deadline}))
+			f.putRow(f.source.table, "1", deadline.String())
+			replicate()
+			info, err := f.destination.table.Describe(f.Context())
+			require.NoError(f, err)
+			require.Equal(f, deadline, info.ErasureDeadline)
+			f.requireEqualTables()
+		}
+		require.NoError(f, f.runOnce())
+		requireFollowed(90*24*time.Hour, func() { require.NoError(f, f.runOnce()) })
+		f.startProcess()
+		requireFollowed(0, func() { time.Sleep(erasureDeadlineInterval) })
+	})
+}
