@@ -64,6 +64,9 @@ func checkSpace(servers []*pb.Server) error {
 
 // checkLogSpace returns an error if the log needs a disk whose reserve is exhausted.
 func (n *incarnation) checkLogSpace() error {
+	if n.server.journalProbe.IsFull() && n.log.GetHealth().Impairment != "" {
+		return rpc.Errorf(rpc.CodeNoSpace, "the disk of --journal-dir is full on %s, and too few other machines take its log; free space on those disks", n.server.config.Record.Name)
+	}
 	if !n.log.IsStalledByFullDisk() {
 		return nil
 	}

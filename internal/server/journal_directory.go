@@ -70,5 +70,10 @@ func (s *Server) checkJournalLocation(clusterID uint64) error {
 
 // getDiskImpairment says why the disk of the files or that of the journal takes no writes, or returns "".
 func (s *Server) getDiskImpairment() string {
-	return cmp.Or(s.diskProbe.GetImpairment(), s.journalProbe.GetImpairment())
+	impairment := cmp.Or(s.diskProbe.GetImpairment(), s.journalProbe.GetImpairment())
+	// DISK_STATE_FULL would move the server's files away, which frees no byte of this disk.
+	if impairment == "" && s.journalProbe.IsFull() {
+		return "the disk of its --journal-dir is full"
+	}
+	return impairment
 }

@@ -286,6 +286,7 @@ func (s *Server) startTasks(first *incarnation) {
 	s.tasks.Go(func() { s.publishDiskState(ctx) })
 	s.tasks.Go(func() { s.diskProbe.Run(ctx, s.config.FS, s.config.DataDirectory) })
 	if s.config.JournalDirectory != "" {
+		s.journalProbe.MinFreeBytes = int64(min(s.config.MaxLogBytes, smallLogBytes) / 16) // one file of the journal
 		s.tasks.Go(func() { s.journalProbe.Run(ctx, s.config.FS, s.config.JournalDirectory) })
 	}
 	s.tasks.Go(func() { s.background.Run(ctx, s.files.NewProbe()) })
