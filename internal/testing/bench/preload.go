@@ -93,6 +93,12 @@ func (l *leader) loadHistory(ctx context.Context) error {
 		if err := l.fleet.LoadStep(ctx, step); err != nil {
 			return err
 		}
+		if number > 0 && number == len(closedWindows) {
+			// A flush combines a row with its versions in older files, as after years of writes. An ingestion does not.
+			if err := l.fleet.LoadStep(ctx, generator.LoadStep{Meters: step.Meters, StatusModulus: 1}); err != nil {
+				return err
+			}
+		}
 		if err := l.cluster.FlushTable(ctx); err != nil {
 			return fmt.Errorf("flush table: %w", err)
 		}
