@@ -80,7 +80,10 @@ func (c *indexChecker) checkBlock(position int, stored []byte, acquireBytes func
 			timestamps = timestampBounds{c.view.columns.MinTimestamp, c.view.columns.MaxTimestamp}
 		}
 	}
-	if !isValid || timestamps != noTimestamps && !(c.isTimestampListed(position, timestamps.lowest) && c.isTimestampListed(position, timestamps.highest)) {
+	if isValid && timestamps != noTimestamps {
+		isValid = c.isTimestampListed(position, timestamps.lowest) && c.isTimestampListed(position, timestamps.highest)
+	}
+	if !isValid {
 		return c.reader.wrapError(fmt.Errorf("the index disagrees with the block at offset %d, near row %.64q: %w", location.offset, c.lastKey, ErrCorrupt))
 	}
 	return acquireBytes(byteCount)
