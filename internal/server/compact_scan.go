@@ -9,7 +9,7 @@ import (
 // isLoopbackPlain is false for some seeds of the invariants build, whose clusters on one machine then use the codec.
 var isLoopbackPlain = invariants.DrawThreshold("plain loopback pages", 1, 0) == 1
 
-// handleCompactScan sends plain pages over loopback, where bytes cost less than the codec;
+// handleCompactScan transposes no page over loopback, where bytes cost less than the codec;
 // see journal/compact-pages.md.
 func (s *Server) handleCompactScan(call *rpc.Call) {
 	if isLoopbackPlain && call.IsLoopback() {
@@ -25,16 +25,12 @@ func (r *reader) appendCompactScan(reply, payload []byte) ([]byte, error) {
 	if err := r.scan.Decode(payload); err != nil {
 		return reply, err
 	}
-	// A page with sections cannot be sent plain, so it must stay below MaxPageBytes.
-	r.page.Reset(nil)
-	r.page.PermitsSections = r.scan.MaxBytes <= clientrpc.MaxPageBytes/2 && r.scan.MaxRows > maxInlineRows
-	defer func() { r.page.PermitsSections = false }()
 	return r.appendScanPage(reply, &r.scan, func(scanReply []byte) ([]byte, error) {
-		page, _, err := clientrpc.DecodeScanReply(scanReply)
-		if err != nil || !r.page.HasSections() && (r.page.GetRowCount() <= maxInlineRows || len(page) > clientrpc.MaxPageBytes) {
+		page, trailer, err := clientrpc.DecodeScanReply(scanReply)
+		if err != nil || trailer.RowCount <= maxInlineRows || len(page) > clientrpc.MaxPageBytes || 2*r.page.GetSeriesBytes() > len(page) {
 			return scanReply, err
 		}
-		extended, isComplete := r.codec.AppendCompactPage(scanReply, &r.page)
+		extended, isComplete := r.codec.AppendCompactPage(scanReply, page)
 		if !isComplete {
 			return extended[:len(scanReply)], nil
 		}

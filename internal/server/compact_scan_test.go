@@ -10,6 +10,8 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -26,7 +28,7 @@ func TestCompactScanHalvesTheReplyAndKeepsTheRows(t *testing.T) {
 	})
 }
 
-func TestClientReadsSectionsOfColumnarRunsAroundPatches(t *testing.T) {
+func TestClientReadsSeriesOfColumnarRunsAroundPatches(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		expectedRows := make([]string, 600)
 		putReading := func(index, number int) {
@@ -42,6 +44,21 @@ func TestClientReadsSectionsOfColumnarRunsAroundPatches(t *testing.T) {
 			putReading(index, -index)
 		}
 		require.Equal(t, expectedRows, f.scanTable())
+		// A request of release 0.5.0 gets records, and one that accepts series fewer bytes.
+		connection, request := f.connectToServer(f.findOwner("row")), encodeScan(f.newTarget("row"), 1000)
+		plainReply, err := connection.Call(t.Context(), rpc.MethodScan, request)
+		require.NoError(t, err)
+		page, _, err := clientrpc.DecodeScanReply(plainReply)
+		require.NoError(t, err)
+		var reader row.PageReader
+		rowCount := 0
+		for reader.Reset(page); reader.Next(); {
+			rowCount++
+		}
+		require.Equal(t, len(expectedRows), rowCount)
+		seriesReply, err := connection.Call(t.Context(), rpc.MethodScan, append(request, 1))
+		require.NoError(t, err)
+		require.Less(t, len(seriesReply), len(plainReply))
 		slices.Reverse(expectedRows)
 		require.Equal(t, expectedRows, f.scanRows(client.Range{}, client.ScanOptions{Reverse: true}))
 	})

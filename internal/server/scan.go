@@ -114,6 +114,7 @@ func (r *reader) scanShortPage(view *region.View, reply []byte, request clientrp
 func (r *reader) scanRows(view *region.View, reply []byte, request *clientrpc.ScanRequest, maxRows int) (trailer clientrpc.ScanTrailer, err error) {
 	start := time.Now()
 	r.page.ResetWithReducer(reply, r.reducer)
+	r.page.PermitsSeries = request.AcceptsSeries
 	limits := region.ScanLimits{RowCount: maxRows, Bytes: request.MaxBytes}
 	trailer.ResumeKey, trailer.IsEnd, err = view.Scan(request.Range, request.Reverse, limits, &request.Selection, &r.page, r.from.mayBlock())
 	if duration := time.Since(start); err == nil {

@@ -87,6 +87,8 @@ type ScanRequest struct {
 	MaxRows   int
 	MaxBytes  int
 	Selection row.Selection
+	// AcceptsSeries permits series in the page. Servers of release 0.5.0 refuse it.
+	AcceptsSeries bool
 }
 
 // Append appends the request's encoding.
@@ -94,7 +96,21 @@ func (r *ScanRequest) Append(buffer []byte) []byte {
 	buffer = appendBool(r.Range.Append(r.Target.appendHeader(buffer)), r.Reverse)
 	buffer = binary.AppendUvarint(buffer, uint64(r.MaxRows))
 	buffer = binary.AppendUvarint(buffer, uint64(r.MaxBytes))
-	return r.Selection.Append(buffer)
+	if buffer = r.Selection.Append(buffer); r.AcceptsSeries {
+		return append(buffer, acceptsSeriesField...)
+	}
+	return buffer
+}
+
+// acceptsSeriesField is the optional last field of a ScanRequest.
+const acceptsSeriesField = "\x01"
+
+func (r *ScanRequest) decodeSelection(input []byte) ([]byte, error) {
+	rest, err := r.Selection.Decode(input)
+	if r.AcceptsSeries = string(rest) == acceptsSeriesField; r.AcceptsSeries {
+		rest = nil
+	}
+	return rest, err
 }
 
 // Decode sets the request from payload.
@@ -104,7 +120,7 @@ func (r *ScanRequest) Decode(payload []byte) error {
 	r.MaxRows, r.MaxBytes = int(decoder.ReadUvarint()), int(decoder.ReadUvarint())
 	start := NewRangeTarget(r.Range, r.Reverse)
 	r.Target.Key, r.Target.Before = start.Key, start.Before
-	if err := decodeLastField(&decoder, "scan request", r.Selection.Decode); err != nil {
+	if err := decodeLastField(&decoder, "scan request", r.decodeSelection); err != nil {
 		return err
 	}
 	return r.Validate()

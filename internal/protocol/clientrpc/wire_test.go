@@ -32,8 +32,8 @@ func listRequestCases() map[string]requestCase {
 	mutation := row.Mutation{Operations: []row.Operation{{Kind: row.DeleteRow}}}
 	return map[string]requestCase{
 		"get":          {&GetRequest{target, selection}, func() testRequest { return &GetRequest{} }},
-		"scan":         {&ScanRequest{target, keys, false, 5, 100, selection}, func() testRequest { return &ScanRequest{} }},
-		"reverse scan": {&ScanRequest{reverseTarget, keys, true, 5, 100, selection}, func() testRequest { return &ScanRequest{} }},
+		"scan":         {&ScanRequest{target, keys, false, 5, 100, selection, false}, func() testRequest { return &ScanRequest{} }},
+		"reverse scan": {&ScanRequest{reverseTarget, keys, true, 5, 100, selection, false}, func() testRequest { return &ScanRequest{} }},
 		"mutate":       {&MutateRequest{target, id, mutation, 0}, func() testRequest { return &MutateRequest{} }},
 		"delete range": {&DeleteRangeRequest{Target: target, ID: id, Range: keys}, func() testRequest { return &DeleteRangeRequest{} }},
 	}
@@ -131,4 +131,13 @@ func FuzzDecode(f *testing.F) {
 			require.Contains(t, []int{0, 1, 2, 3}, distance)
 		}
 	})
+}
+
+func TestScanRequestAcceptsSeriesOnlyWithItsField(t *testing.T) {
+	var decoded ScanRequest
+	for _, acceptsSeries := range []bool{true, false} {
+		request := ScanRequest{MaxRows: 1, MaxBytes: 1, AcceptsSeries: acceptsSeries}
+		require.NoError(t, decoded.Decode(request.Append(nil)))
+		require.Equal(t, acceptsSeries, decoded.AcceptsSeries)
+	}
 }

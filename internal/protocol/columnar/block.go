@@ -143,7 +143,7 @@ func (b *Block) GetState(index int) int64 { return int64(b.states.get(b.data, in
 
 // DecodeStates fills output with the states of rows.
 func (b *Block) DecodeStates(start int, output []int64) {
-	b.states.decodeRange(b.data, start, output, nil)
+	b.states.decodeRange(b.data, start, output)
 }
 
 // IsPlainState reports whether a row with state is plain.
@@ -163,14 +163,18 @@ func (b *Block) touchRow(index int) {
 
 func (b *Block) decodeVector(source *vector, start int, output []int64) {
 	if source.flags&hasTickSlope == 0 || len(output) == 0 {
-		source.decodeRange(b.data, start, output, nil)
+		source.decodeRange(b.data, start, output)
+		return
+	}
+	if x, isEven := b.getEvenTicks(start, start+len(output)); isEven {
+		source.decodeWithAbscissas(b.data, start, output, &x)
 		return
 	}
 	if start < b.tickStart || start+len(output) > b.tickStart+len(b.ticks) {
 		b.ticks, b.tickStart = resizeSlice(b.ticks, len(output)), start
 		b.decodeTicks(start, b.ticks)
 	}
-	source.decodeRange(b.data, start, output, b.ticks[start-b.tickStart:])
+	source.decodeWithAbscissas(b.data, start, output, &abscissas{ticks: b.ticks[start-b.tickStart:]})
 }
 
 // DecodeRowTimestamps fills output with the MinTimestamp of rows. That of a StateEmpty row is arbitrary.
@@ -185,7 +189,7 @@ func (c *Column) HasOnlyNumbers() bool {
 
 // DecodeCodes fills output with the codes of rows.
 func (c *Column) DecodeCodes(start int, output []int64) {
-	c.codes.decodeRange(c.block.data, start, output, nil)
+	c.codes.decodeRange(c.block.data, start, output)
 }
 
 // DecodeNumbers fills output with the numbers of rows. Only those of rows with CodeNumber mean anything.
@@ -207,7 +211,7 @@ func (c *Column) DecodeTimestamps(start int, output []int64) {
 	}
 	var offsets [128]int64
 	for part := range slices.Chunk(output, len(offsets)) {
-		c.offsets.decodeRange(c.block.data, start, offsets[:len(part)], nil)
+		c.offsets.decodeRange(c.block.data, start, offsets[:len(part)])
 		for index := range part {
 			part[index] += offsets[index]
 		}

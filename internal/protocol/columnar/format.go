@@ -99,7 +99,8 @@ func (f Format) appendDecimal(buffer []byte, number int64) []byte {
 		buffer, rest = append(buffer, '-'), -rest
 	}
 	if rest < 1e8 && f.Length+f.Scale <= 8 {
-		return f.appendShortDecimal(buffer, spreadDigits(rest))
+		var text [maxNumberBytes - 1]byte
+		return append(buffer, text[:f.putShortDecimal(&text, rest)]...)
 	}
 	for scale > int(f.MinScale) && rest%10 == 0 {
 		rest, scale = rest/10, scale-1
@@ -119,14 +120,25 @@ func (f Format) appendDecimal(buffer []byte, number int64) []byte {
 	return buffer
 }
 
-// appendShortDecimal takes the result of spreadDigits, and has no loop whose length depends on it.
-func (f Format) appendShortDecimal(buffer []byte, digits uint64) []byte {
-	point := 8 - int(f.Scale)
+// putValue is AppendValue into output. It returns the length.
+func (f Format) putValue(output *[maxNumberBytes - 1]byte, number int64) int {
+	if f.Kind == KindDecimal && uint64(number) < 1e8 && f.Length+f.Scale <= 8 {
+		return f.putShortDecimal(output, uint64(number))
+	}
+	return len(f.AppendValue(output[:0], number))
+}
+
+// putShortDecimal takes a number of up to 8 digits, and has no loop whose length depends on it.
+func (f Format) putShortDecimal(output *[maxNumberBytes - 1]byte, number uint64) (length int) {
+	digits, point := spreadDigits(number), 8-int(f.Scale)
 	start := min(bits.TrailingZeros64(digits)/8, point-int(f.Length))
 	scale := max(int(f.Scale)-bits.LeadingZeros64(digits)/8, int(f.MinScale))
 	digits += '0' * eachByte
-	buffer = append(binary.LittleEndian.AppendUint64(buffer, digits>>(8*start&63))[:len(buffer)+point-start], '.')
-	return binary.LittleEndian.AppendUint64(buffer, digits>>(8*point&63))[:len(buffer)+scale-1+min(scale, 1)]
+	length = (point - start) & 15
+	binary.LittleEndian.PutUint64(output[:], digits>>(8*start&63))
+	output[length] = '.'
+	binary.LittleEndian.PutUint64(output[length+1:], digits>>(8*point&63))
+	return length + scale + min(scale, 1)
 }
 
 // spreadDigits returns the 8 digits of a number below 10⁸ in a byte each, with the first in the lowest.

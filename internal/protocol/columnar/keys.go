@@ -165,14 +165,25 @@ func (k *Keys) getTick(index int) int64 {
 	return k.firstTick + k.stepTick*int64(index-k.run.Start)
 }
 
+// getEvenTicks returns the ticks of the keys [start, end) if they are in one run. It does not change run.
+func (k *Keys) getEvenTicks(start, end int) (_ abscissas, isEven bool) {
+	if start >= k.run.Start && start < k.run.End {
+		return abscissas{first: k.firstTick + k.stepTick*int64(start-k.run.Start), step: k.stepTick}, end <= k.run.End
+	}
+	runIndex := k.FindRun(start)
+	runStart, step := k.getRunStart(runIndex), int64(k.stepTicks.get(k.data, runIndex))
+	return abscissas{first: int64(k.getFirstTick(runIndex, runStart)) + step*int64(start-runStart), step: step}, end <= k.getRunStart(runIndex+1)
+}
+
 // decodeTicks fills output with the ticks of the keys from start on.
 func (k *Keys) decodeTicks(start int, output []int64) {
 	runIndex := k.FindRun(start)
 	for index, runStart := start, k.getRunStart(runIndex); index < start+len(output); runIndex++ {
 		runEnd, step := k.getRunStart(runIndex+1), int64(k.stepTicks.get(k.data, runIndex))
 		tick := int64(k.getFirstTick(runIndex, runStart)) + step*int64(index-runStart)
-		for end := min(runEnd, start+len(output)); index < end; index, tick = index+1, tick+step {
-			output[index-start] = tick
+		if end := min(runEnd, start+len(output)); index < end {
+			fillVector(output[index-start:end-start], tick, step)
+			index = end
 		}
 		runStart = runEnd
 	}

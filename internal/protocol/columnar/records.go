@@ -4,28 +4,28 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // RowDecoder turns a range of a block into records, several times faster than DecodeDelta.
 // The zero RowDecoder is ready for Reset.
 type RowDecoder struct {
-	block              *Block
-	start              int
-	states, timestamps []int64
-	columns            []decodedColumn
+	block      *Block
+	start      int
+	timestamps []int64
+	columns    []decodedColumn
 	// denseSet has the selected columns that every row of the range has.
 	denseSet uint64
 	isDense  bool
-	// suffixes is empty until getSuffixes.
-	suffixes []int64
-	// hasWordColumns is set if every column has 8-byte integers, and their length together takes one byte. A word row has
-	// a number in each, at the row's timestamp. deviations is empty, or is zero exactly for those rows.
-	hasWordColumns bool
-	deviations     []int64
-	memory         []int64
-	// record and digits are the scratch memory of AppendSection.
-	record []byte
-	digits []int64
+	memory   []int64
+	// irregularColumns are the positions in columns of those with codes or offsets.
+	irregularColumns []int
+
+	// The other fields are the scratch memory of AppendRecords.
+	series  rowSeries
+	output  sectionWriter
+	encoded []byte
 }
 
 // decodedColumn has nil for codes or offsets that are all 0.
@@ -35,27 +35,23 @@ type decodedColumn struct {
 	bit                     uint64
 }
 
-const wordCellBytes = 9
-
 // Reset decodes the columns in columnSet of the rows [start, end). It is valid until the block's next Reset.
 func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 	block.touchRow(start)
 	columnSet &= 1<<len(block.Columns) - 1
 	count, columnCount := end-start, bits.OnesCount64(columnSet)
 	d.block, d.start, d.denseSet, d.columns = block, start, 0, resizeSlice(d.columns, columnCount)
-	d.memory, d.hasWordColumns, d.deviations = resizeSlice(d.memory, (2+3*columnCount)*count), columnCount*wordCellBytes < 0x80, d.deviations[:0]
-	d.states, d.timestamps = d.memory[:count], d.memory[count:2*count]
-	block.DecodeStates(start, d.states)
+	d.memory, d.irregularColumns = resizeSlice(d.memory, (1+3*columnCount)*count), d.irregularColumns[:0]
+	d.timestamps = d.memory[:count]
 	block.DecodeRowTimestamps(start, d.timestamps)
-	unused := d.memory[2*count:]
+	unused := d.memory[count:]
 	decodeUnlessZero := func(source *packedVector) (output []int64) {
 		if source.flags == 0 {
 			return nil
 		}
-		source.decodeRange(block.data, start, unused[:count], nil)
+		source.decodeRange(block.data, start, unused[:count])
 		if slices.ContainsFunc(unused[:count], func(value int64) bool { return value != 0 }) {
 			output, unused = unused[:count], unused[count:]
-			d.addDeviations(output)
 		}
 		return output
 	}
@@ -68,37 +64,15 @@ func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 		if decoded.codes == nil {
 			d.denseSet |= decoded.bit
 		}
-		d.hasWordColumns = d.hasWordColumns && column.Kind == KindInteger && column.Length == 8
+		if decoded.codes != nil || decoded.offsets != nil {
+			d.irregularColumns = append(d.irregularColumns, position)
+		}
 	}
-	d.isDense, d.suffixes = bits.OnesCount64(d.denseSet) == columnCount, d.suffixes[:0]
-}
-
-func (d *RowDecoder) addDeviations(values []int64) {
-	if len(d.deviations) == 0 {
-		d.deviations = append(d.deviations, values...)
-		return
-	}
-	for position, value := range values {
-		d.deviations[position] |= value
-	}
-}
-
-// countWordRows returns the number of consecutive word rows from position on, up to maxCount.
-func (d *RowDecoder) countWordRows(position, step, maxCount int) (count int) {
-	if !d.hasWordColumns {
-		return 0
-	}
-	if len(d.deviations) == 0 {
-		return maxCount
-	}
-	for count < maxCount && d.deviations[position+count*step] == 0 {
-		count++
-	}
-	return count
+	d.isDense = bits.OnesCount64(d.denseSet) == columnCount
 }
 
 // GetState returns the state of the row at index.
-func (d *RowDecoder) GetState(index int) int64 { return d.states[index-d.start] }
+func (d *RowDecoder) GetState(index int) int64 { return d.block.GetState(index) }
 
 // GetColumnSet returns the selected columns that the plain row at index has.
 func (d *RowDecoder) GetColumnSet(index int) uint64 {
@@ -120,53 +94,69 @@ func (d *RowDecoder) AppendRecord(buffer []byte, index int) []byte {
 	return d.appendCells(d.appendKey(buffer, index), index-d.start)
 }
 
-// minBulkRowCount rows repay the preparation of AppendRecords.
-const minBulkRowCount = 4
+// These numbers of rows repay the preparation of a rowSeries, and also its encoding.
+const minBulkRowCount, minEncodedRowCount = 3, 8
 
-// AppendRecords is AppendRecord for up to maxCount plain rows from index on, where step is 1 or -1. It returns their
-// number, which is at least one. It stops at maxBytes, and at the end of the decoded rows, of a series or of a column set.
-func (d *RowDecoder) AppendRecords(buffer []byte, index, step, maxCount, maxBytes int) (_ []byte, count int) {
-	start := len(buffer)
-	buffer = d.appendKey(buffer, index)
-	keyBytes, position, format := len(buffer)-start, index-d.start, d.block.run.Format
-	buffer = d.appendCells(buffer, position)
-	if maxCount = d.countSeriesRows(index, step, maxCount); d.hasWordColumns {
-		maxCount = d.countWordRows(position, step, maxCount)
+// AppendRecords adds to page up to maxCount plain rows from index on, where step is 1 or -1. It returns their number,
+// which is at least one. They have the column set of the first, which must be the page's layout. It stops at about
+// maxBytes, and at the end of the decoded rows or of a series.
+func (d *RowDecoder) AppendRecords(page *row.PageBuilder, index, step, maxCount, maxBytes int) (count int) {
+	if page.PermitsSeries {
+		maxCount = min(maxCount, maxBytes/row.MinSeriesRowBytes+1)
 	}
-	if maxCount < minBulkRowCount || format > MaxDecimalSuffix {
-		return buffer, 1
+	count = d.countUniformRows(index-d.start, step, d.countSeriesRows(index, step, maxCount))
+	if count < minBulkRowCount {
+		page.ExtendPage(d.AppendRecord(page.GetBuffer(), index), 1, 0)
+		return 1
 	}
-	// Each key is the first one with other last digits.
-	suffixes, digitCount := d.getSuffixes(), 2
-	for first, last := suffixes[position]/100, suffixes[position+(maxCount-1)*step]/100; first != last; first, last = first/100, last/100 {
-		digitCount += 2
+	d.selectSeries(index, step, count)
+	if limit := maxSeriesBytes / d.series.getMaxRecordBytes(); page.PermitsSeries && min(count, limit) >= minEncodedRowCount {
+		if count > limit {
+			count = limit
+			d.selectSeries(index, step, count)
+		}
+		d.output.writeSeries(&d.series)
+		d.encoded = d.output.finishSections(d.encoded[:0])
+		page.AppendSeries(d.encoded, count)
+		return count
 	}
-	digitStart := keyBytes - min(digitCount, format.GetLength())
-	if !d.hasWordColumns {
-		for columnSet := d.GetColumnSet(index); ; {
-			if count++; count == maxCount || len(buffer)-start >= maxBytes || !d.isDense && d.GetColumnSet(index+count*step) != columnSet {
-				return buffer, count
+	buffer, count := d.series.appendRecords(page.GetBuffer(), maxBytes)
+	page.ExtendPage(buffer, count, 0)
+	return count
+}
+
+// countUniformRows returns the number of rows from position on, up to maxCount, that have its codes and no timestamp offset.
+func (d *RowDecoder) countUniformRows(position, step, maxCount int) int {
+	for count := 0; len(d.irregularColumns) > 0 && count < maxCount; count++ {
+		for _, column := range d.irregularColumns {
+			decoded, next := &d.columns[column], position+count*step
+			if decoded.codes != nil && decoded.codes[next] != decoded.codes[position] || decoded.offsets != nil && decoded.offsets[next] != 0 {
+				return count
 			}
-			buffer, position = append(buffer, buffer[start:start+keyBytes]...), position+step
-			putDigits(buffer[len(buffer)-keyBytes+digitStart:], uint64(suffixes[position]))
-			buffer = d.appendCells(buffer, position)
 		}
 	}
-	recordBytes := len(buffer) - start
-	count = min(maxCount, (maxBytes-1)/recordBytes+1)
-	buffer = slices.Grow(buffer, (count-1)*recordBytes)[:start+count*recordBytes]
-	records := buffer[start:]
-	for length := recordBytes; length < len(records); length *= 2 {
-		copy(records[length:], records[:length])
+	return maxCount
+}
+
+// selectSeries sets series to count uniform rows from index on.
+func (d *RowDecoder) selectSeries(index, step, count int) {
+	s, start := &d.series, min(index, index+(count-1)*step)-d.start
+	run := d.block.GetRunAt(d.start + start)
+	s.prefix, s.format, s.isReverse, s.cells, s.timestamps = d.block.prefix, run.Format, step < 0, s.cells[:0], d.timestamps[start:start+count]
+	s.suffixes, s.hasEvenSuffixes = resizeSlice(s.suffixes, count), d.start+start+count <= run.End
+	if s.hasEvenSuffixes {
+		fillVector(s.suffixes, int64(run.GetSuffix(d.start+start)), int64(run.Step))
+	} else {
+		d.block.DecodeSuffixes(d.start+start, s.suffixes)
 	}
-	for offset, index := 0, position; offset < len(records); offset, index = offset+recordBytes, index+step {
-		putDigits(records[offset+digitStart:offset+keyBytes], uint64(suffixes[index]))
-		binary.LittleEndian.PutUint64(records[offset+keyBytes:], uint64(d.timestamps[index]))
+	for position := range d.columns {
+		switch decoded := &d.columns[position]; {
+		case decoded.codes == nil || decoded.codes[start] == CodeNumber:
+			s.cells = append(s.cells, seriesCell{Format: decoded.column.Format, numbers: decoded.numbers[start : start+count]})
+		case decoded.codes[start] != CodeAbsent:
+			s.cells = append(s.cells, seriesCell{value: decoded.column.GetString(decoded.codes[start])})
+		}
 	}
-	for column := range d.columns {
-		putWords(records[keyBytes+wordCellBytes*(column+1)+1:], recordBytes, d.columns[column].numbers, position, step)
-	}
-	return buffer, count
 }
 
 // countSeriesRows returns the number of decoded rows from index on that are in its series, up to maxCount.
@@ -175,29 +165,7 @@ func (d *RowDecoder) countSeriesRows(index, step, maxCount int) int {
 	if step < 0 {
 		return min(maxCount, index+1-max(start, d.start))
 	}
-	return min(maxCount, min(end, d.start+len(d.states))-index)
-}
-
-// getSuffixes returns those of the decoded rows.
-func (d *RowDecoder) getSuffixes() []int64 {
-	if block := d.block; len(d.suffixes) == 0 {
-		d.suffixes = resizeSlice(d.suffixes, len(d.states))
-		if block.tickStart != d.start || len(block.ticks) != len(d.suffixes) {
-			block.DecodeSuffixes(d.start, d.suffixes)
-			return d.suffixes
-		}
-		for position, tick := range block.ticks {
-			d.suffixes[position] = int64(block.origin) + int64(block.unit)*tick
-		}
-	}
-	return d.suffixes
-}
-
-// putWords stores numbers from index on, at every multiple of stride in output.
-func putWords(output []byte, stride int, numbers []int64, index, step int) {
-	for offset := 0; offset+8 <= len(output); offset, index = offset+stride, index+step {
-		binary.BigEndian.PutUint64(output[offset:offset+8], uint64(numbers[index]))
-	}
+	return min(maxCount, min(end, d.start+len(d.timestamps))-index)
 }
 
 func (d *RowDecoder) appendKey(buffer []byte, index int) []byte {
@@ -211,17 +179,6 @@ func (d *RowDecoder) appendKey(buffer []byte, index int) []byte {
 func (d *RowDecoder) appendCells(buffer []byte, position int) []byte {
 	buffer = append(binary.LittleEndian.AppendUint64(buffer, uint64(d.timestamps[position])), 0)
 	dataStart := len(buffer)
-	if d.countWordRows(position, 1, 1) == 1 {
-		dataBytes := wordCellBytes * len(d.columns)
-		buffer = slices.Grow(buffer, dataBytes)[:dataStart+dataBytes]
-		buffer[dataStart-1] = byte(dataBytes)
-		for column := range d.columns {
-			cell := (*[wordCellBytes]byte)(buffer[dataStart+wordCellBytes*column:])
-			cell[0] = 8 << cellFlagBits
-			binary.BigEndian.PutUint64(cell[1:], uint64(d.columns[column].numbers[position]))
-		}
-		return buffer
-	}
 	for column := range d.columns {
 		var code, offset int64
 		decoded := &d.columns[column]
@@ -235,11 +192,5 @@ func (d *RowDecoder) appendCells(buffer []byte, position int) []byte {
 			buffer = decoded.column.appendCell(buffer, code, decoded.numbers[position], offset)
 		}
 	}
-	dataBytes := len(buffer) - dataStart
-	if dataBytes < 0x80 {
-		buffer[dataStart-1] = byte(dataBytes)
-		return buffer
-	}
-	var length [binary.MaxVarintLen64]byte
-	return slices.Replace(buffer, dataStart-1, dataStart, binary.AppendUvarint(length[:0], uint64(dataBytes))...)
+	return finishRecord(buffer, dataStart)
 }

@@ -142,48 +142,34 @@ func (p *packedVector) getWithAbscissa(data []byte, index int, x uint64) uint64 
 	return p.base + p.scale*value
 }
 
-// decodeRange fills output with the elements from start on. With hasTickSlope, ticks has theirs.
-func (p *packedVector) decodeRange(data []byte, start int, output, ticks []int64) {
-	if p.scale == 1 && p.slope == 0 {
-		p.unpackLowBits(data, start, output, p.base)
-		p.addPatches(data, start, output)
-		return
-	}
-	p.unpackLowBits(data, start, output, 0)
-	p.addPatches(data, start, output)
-	base, scale, slope := int64(p.base), int64(p.scale), int64(p.slope)
-	if p.flags&hasTickSlope != 0 {
-		for index, tick := range ticks[:len(output)] {
-			output[index] = base + scale*(output[index]+slope*tick>>slopeFractionBits)
-		}
-		return
-	}
-	line := slope * int64(start)
-	for index := range output {
-		output[index] = base + scale*(output[index]+line>>slopeFractionBits)
-		line += slope
-	}
+// abscissas are those of consecutive elements: an arithmetic progression, unless ticks is set.
+type abscissas struct {
+	first, step int64
+	ticks       []int64
 }
 
-func (p *packedVector) unpackLowBits(data []byte, start int, output []int64, base uint64) {
-	if p.width == 0 {
-		for index := range output {
-			output[index] = int64(base)
+// decodeRange fills output with the elements from start on, of a vector without hasTickSlope.
+func (p *packedVector) decodeRange(data []byte, start int, output []int64) {
+	p.decodeWithAbscissas(data, start, output, &abscissas{first: int64(start), step: 1})
+}
+
+func (p *packedVector) decodeWithAbscissas(data []byte, start int, output []int64, x *abscissas) {
+	base, scale, slope := int64(p.base), int64(p.scale), int64(p.slope)
+	if scale == 1 {
+		p.unpackLowBits(data, start, output, p.base)
+	} else {
+		p.unpackLowBits(data, start, output, 0)
+	}
+	p.addPatches(data, start, output)
+	if x.ticks != nil {
+		for index, tick := range x.ticks[:len(output)] {
+			output[index] += slope * tick >> slopeFractionBits
 		}
-		return
+	} else if slope != 0 {
+		addLine(output, slope*x.first, slope*x.step)
 	}
-	low, width, mask := data[p.lowOffset:], uint(p.width), uint64(1)<<p.width-1
-	bit := uint(start) * width
-	for ; width <= maxPackedWidth/4 && len(output) >= 4; output, bit = output[4:], bit+4*width {
-		first := binary.LittleEndian.Uint64(low[bit>>3:bit>>3+8]) >> (bit & 7)
-		second := first >> (width & 63)
-		third := second >> (width & 63)
-		output[0], output[1] = int64(base+first&mask), int64(base+second&mask)
-		output[2], output[3] = int64(base+third&mask), int64(base+third>>(width&63)&mask)
-	}
-	for index := range output {
-		output[index] = int64(base + binary.LittleEndian.Uint64(low[bit>>3:bit>>3+8])>>(bit&7)&mask)
-		bit += width
+	for index := 0; scale != 1 && index < len(output); index++ {
+		output[index] = base + scale*output[index]
 	}
 }
 
@@ -273,8 +259,8 @@ func (v *vector) getElement(data []byte, index int, tick int64) int64 {
 	return int64(v.checkpoints.get(data, index/checkpointInterval) + v.sumRange(data, index-index%checkpointInterval+1, index+1))
 }
 
-func (v *vector) decodeRange(data []byte, start int, output, ticks []int64) {
-	v.packedVector.decodeRange(data, start, output, ticks)
+func (v *vector) decodeRange(data []byte, start int, output []int64) {
+	v.packedVector.decodeRange(data, start, output)
 	for index := start; v.flags&hasDeltas != 0 && len(output) > 0; {
 		count := min(len(output), checkpointInterval-index%checkpointInterval)
 		if index%checkpointInterval == 0 {

@@ -9,13 +9,11 @@ import (
 
 const (
 	// compactPageVersion follows layoutSwitchTag at the start of a compact page. In a
-	// plain page, that would reuse a layout before any is defined.
+	// plain page, that would be a series before any layout.
 	compactPageVersion = 1
 	// sectionBytes is the size after which a section ends. The rows of a longer one
 	// would differ at more offsets.
 	sectionBytes = 16 << 10
-	// MaxSectionRowBytes of layout and data always fit into a section.
-	MaxSectionRowBytes = 40 << 10
 )
 
 // PageCodec converts between plain and compact pages, and keeps its scratch memory. A
@@ -30,45 +28,19 @@ func IsCompactPage(page []byte) bool {
 	return len(page) > 1 && page[0] == layoutSwitchTag && page[1] != 0
 }
 
-// StartSection returns GetBuffer, followed by the start of a section of count records: first, and a zero
-// mask. The caller sets the mask and appends the planes, as a Transposer does. The records
-// have the layout last given to SetLayout, number at least 4, and take less than 64 KiB.
-func (p *PageBuilder) StartSection(first []byte, count int) []byte {
-	var lengths [2 * binary.MaxVarintLen64]byte
-	buffer := append(AppendBytes(p.buffer, appendRun(lengths[:0], len(first), count)), first...)
-	return append(buffer, make([]byte, (len(first)+7)/8)...)
-}
-
-// FinishSection takes the completed result of StartSection.
-func (p *PageBuilder) FinishSection(buffer []byte, count, recordBytes int) {
-	p.sections = append(p.sections, [2]int{len(p.buffer) - p.start, len(buffer) - p.start})
-	p.ExtendPage(buffer, count, count*recordBytes-(len(buffer)-len(p.buffer)))
-}
-
-// HasSections reports whether the page needs AppendCompactPage. Such a page must have no row of over MaxSectionRowBytes.
-func (p *PageBuilder) HasSections() bool { return len(p.sections) > 0 }
-
-// AppendCompactPage appends the compact form of the page of source. Unless that has sections, it gives up
-// at the first section after which the compact form is not under half of the plain one, so rows
-// without fixed-width fields cost little time. The appended bytes are then meaningless.
-func (c *PageCodec) AppendCompactPage(buffer []byte, source *PageBuilder) (_ []byte, isComplete bool) {
-	start, page, offset := len(buffer), source.GetPage(), 0
-	buffer = binary.AppendUvarint(append(buffer, layoutSwitchTag, compactPageVersion), uint64(source.GetSize()))
-	for sections := source.sections; offset < len(page); {
-		plainEnd := len(page)
-		if len(sections) > 0 {
-			plainEnd = sections[0][0]
-		}
-		if offset == plainEnd {
-			buffer, offset, sections = append(buffer, page[offset:sections[0][1]]...), sections[0][1], sections[1:]
-			continue
-		}
-		section := c.readSection(page[offset:plainEnd])
+// AppendCompactPage appends the compact form of a valid page. It gives up at the first
+// section after which that form is not under half of the plain one, so rows without
+// fixed-width fields cost little time. The appended bytes are then meaningless.
+func (c *PageCodec) AppendCompactPage(buffer, page []byte) (_ []byte, isComplete bool) {
+	start := len(buffer)
+	buffer = binary.AppendUvarint(append(buffer, layoutSwitchTag, compactPageVersion), uint64(len(page)))
+	for offset := 0; offset < len(page); {
+		section := c.readSection(page[offset:])
 		if len(section) > math.MaxUint16 {
 			return buffer, false
 		}
 		buffer, offset = c.transposer.AppendGroups(AppendBytes(buffer, c.lengths), section), offset+len(section)
-		if 2*(len(buffer)-start) > offset && !source.HasSections() {
+		if 2*(len(buffer)-start) > offset {
 			return buffer, false
 		}
 	}
@@ -93,14 +65,17 @@ func (c *PageCodec) readSection(plain []byte) []byte {
 	return plain[:size]
 }
 
-// measureElement returns the length of the valid layout switches and the record with which plain starts.
+// measureElement returns the length of the valid layout switches and the record or series with which plain starts.
 func measureElement(plain []byte) (length int) {
 	for length < len(plain) && plain[length] == layoutSwitchTag {
 		decoder := Decoder{input: plain, offset: length + 1}
-		if decoder.ReadUvarint() == 0 {
+		reference := decoder.ReadUvarint()
+		if reference <= seriesTag {
 			decoder.ReadBytes()
 		}
-		length = decoder.offset
+		if length = decoder.offset; reference == seriesTag {
+			return length
+		}
 	}
 	var record Row
 	return length + record.DecodeRecord(plain[length:])

@@ -42,7 +42,7 @@ func TestCompactPageExpandsToTheSameBytes(t *testing.T) {
 		source := buildReadingPage(3000, testCase.edit)
 		page := source.GetPage()
 		require.False(t, IsCompactPage(page), testCase.name)
-		compact, isComplete := codec.AppendCompactPage(nil, source)
+		compact, isComplete := codec.AppendCompactPage(nil, source.GetPage())
 		require.Equal(t, testCase.isCompact, isComplete, testCase.name)
 		if !isComplete {
 			continue
@@ -58,7 +58,7 @@ func TestCompactPageExpandsToTheSameBytes(t *testing.T) {
 
 func TestDamagedCompactPageNeverPanics(t *testing.T) {
 	var codec PageCodec
-	compact, isComplete := codec.AppendCompactPage(nil, buildReadingPage(30, func(int, *Row) {}))
+	compact, isComplete := codec.AppendCompactPage(nil, buildReadingPage(30, func(int, *Row) {}).GetPage())
 	require.True(t, isComplete)
 	for offset := 2; offset < len(compact); offset++ {
 		_, err := codec.ExpandPage(nil, compact[:offset], 1<<16)
@@ -77,10 +77,10 @@ func BenchmarkCompactPage(b *testing.B) {
 	var codec PageCodec
 	source := buildReadingPage(1000, func(int, *Row) {})
 	page := slices.Clone(source.GetPage())
-	compact, _ := codec.AppendCompactPage(nil, source)
+	compact, _ := codec.AppendCompactPage(nil, source.GetPage())
 	b.Run("compact 1000 rows", func(b *testing.B) {
 		for b.Loop() {
-			compact, _ = codec.AppendCompactPage(compact[:0], source)
+			compact, _ = codec.AppendCompactPage(compact[:0], source.GetPage())
 		}
 		b.ReportMetric(float64(len(compact))/float64(len(page)), "ratio")
 	})

@@ -5,9 +5,12 @@ import (
 	"fmt"
 )
 
-// A page is a sequence of row records and layout switches. A switch starts with
-// a zero byte, which no record does because keys are not empty.
-const layoutSwitchTag = 0
+// A page is a sequence of row records, layout switches and series. The last two start with a zero
+// byte, which no record does because keys are not empty. No layout is at the offset seriesTag.
+const layoutSwitchTag, seriesTag = 0, 1
+
+// MinSeriesRowBytes is what each row of a series counts for at least, so that a page's size bounds its work.
+const MinSeriesRowBytes = 16
 
 // recentLayoutCount is the size of a PageBuilder's layout dictionary.
 const recentLayoutCount = 4
@@ -15,9 +18,8 @@ const recentLayoutCount = 4
 // PageBuilder appends rows to a caller's buffer. The page starts at the
 // buffer's length at Reset.
 type PageBuilder struct {
-	// PermitsSections lets StartSection add rows in compact form. Only AppendCompactPage can
-	// read such a page. Reset does not change this field.
-	PermitsSections bool
+	// PermitsSeries is set if the page's reader has a SeriesDecoder. Reset does not change it.
+	PermitsSeries bool
 
 	buffer   []byte
 	start    int
@@ -27,10 +29,9 @@ type PageBuilder struct {
 	layoutCount int
 	resumeKey   []byte
 	reducer     Reducer
-	// omittedBytes is what the rows of sections, or about what those of a reducer, would add to a plain page.
+	// omittedBytes is what the rows of series or of a reducer count for, beyond their bytes in buffer.
 	omittedBytes int
-	// sections has the start and the end of each section, as offsets in the page.
-	sections [][2]int
+	seriesBytes  int
 }
 
 // Reducer summarizes the rows of a page, which then holds the summaries in their place.
@@ -40,7 +41,7 @@ type Reducer interface {
 	ReduceRow(buffer []byte, source *Row) []byte
 }
 
-// layoutLocation holds the offset of the layout's length prefix in the plain page,
+// layoutLocation holds the offset of the layout's length prefix in the page,
 // and those of its bytes in the buffer.
 type layoutLocation struct{ prefix, start, end int }
 
@@ -51,7 +52,7 @@ func (p *PageBuilder) Reset(buffer []byte) { p.ResetWithReducer(buffer, nil) }
 // AppendRow and ExtendPage may add to such a page.
 func (p *PageBuilder) ResetWithReducer(buffer []byte, reducer Reducer) {
 	p.buffer, p.start, p.rowCount, p.layoutCount = buffer, len(buffer), 0, 0
-	p.reducer, p.omittedBytes, p.sections = reducer, 0, p.sections[:0]
+	p.reducer, p.omittedBytes, p.seriesBytes = reducer, 0, 0
 }
 
 // HasReducer reports whether the page holds summaries instead of rows.
@@ -110,6 +111,15 @@ func (p *PageBuilder) AppendRecords(records []byte, rowCount int) {
 	p.rowCount += rowCount
 }
 
+// AppendSeries appends the encoding of rowCount rows, which all have the layout last given to SetLayout.
+func (p *PageBuilder) AppendSeries(series []byte, rowCount int) {
+	p.seriesBytes += len(series)
+	p.ExtendPage(AppendBytes(append(p.buffer, layoutSwitchTag, seriesTag), series), rowCount, max(MinSeriesRowBytes*rowCount-len(series), 0))
+}
+
+// GetSeriesBytes returns how much of the page is series.
+func (p *PageBuilder) GetSeriesBytes() int { return p.seriesBytes }
+
 // SetLayout sets the layout of the records that follow.
 func (p *PageBuilder) SetLayout(layout []byte) {
 	for index, known := range p.layouts[:p.layoutCount] {
@@ -124,29 +134,46 @@ func (p *PageBuilder) SetLayout(layout []byte) {
 		return
 	}
 	p.buffer = append(p.buffer, layoutSwitchTag, 0)
-	prefix := p.GetSize()
+	prefix := len(p.buffer) - p.start
 	p.buffer = AppendBytes(p.buffer, layout)
 	copy(p.layouts[1:], p.layouts[:min(p.layoutCount, recentLayoutCount-1)])
 	p.layouts[0] = layoutLocation{prefix: prefix, start: len(p.buffer) - len(layout), end: len(p.buffer)}
 	p.layoutCount = min(p.layoutCount+1, recentLayoutCount)
 }
 
+// SeriesDecoder expands the series of a page.
+type SeriesDecoder interface {
+	// DecodeSeries returns at least one record. They are valid until the next call.
+	DecodeSeries(series []byte) (records []byte, err error)
+}
+
 // PageReader iterates the rows of a page without allocating:
 //
 //	for reader.Reset(page); reader.Next(); { use(&reader.Row) }
 type PageReader struct {
-	// Row is the current row. Its slices alias the page.
+	// Row is the current row. Its slices alias the page, or the records of a series.
 	Row     Row
 	decoder Decoder
+	series  SeriesDecoder
+	// records is the rest of the current series.
+	records []byte
 }
 
 // Reset positions the reader before the first row of page.
 func (r *PageReader) Reset(page []byte) { *r = PageReader{decoder: NewDecoder(page)} }
 
+// ResetWithSeries is Reset for a page that may have series.
+func (r *PageReader) ResetWithSeries(page []byte, series SeriesDecoder) {
+	*r = PageReader{decoder: NewDecoder(page), series: series}
+}
+
 // Next advances to the next row and reports whether there is one.
 func (r *PageReader) Next() bool {
 	decoder := &r.decoder
-	for !decoder.IsEmpty() {
+	for len(r.records) == 0 {
+		if decoder.IsEmpty() {
+			return false
+		}
 		if decoder.input[decoder.offset] == layoutSwitchTag {
 			r.readLayoutSwitch()
 			continue
@@ -159,7 +186,15 @@ func (r *PageReader) Next() bool {
 		decoder.offset += length
 		return true
 	}
-	return false
+	r.records = r.records[r.Row.DecodeRecord(r.records):]
+	return true
+}
+
+func (r *PageReader) readSeries() {
+	var err error
+	if r.records, err = r.series.DecodeSeries(r.decoder.ReadBytes()); err != nil {
+		r.decoder.markTruncated()
+	}
 }
 
 func (r *PageReader) readLayoutSwitch() {
@@ -170,8 +205,12 @@ func (r *PageReader) readLayoutSwitch() {
 		r.Row.Layout = decoder.ReadBytes()
 		return
 	}
+	if reference == seriesTag && r.series != nil {
+		r.readSeries()
+		return
+	}
 	start, end := locateBytes(decoder.input, int(min(reference, uint64(len(decoder.input)))))
-	if end < 0 {
+	if end < 0 || reference == seriesTag {
 		decoder.markTruncated()
 		return
 	}
@@ -181,7 +220,7 @@ func (r *PageReader) readLayoutSwitch() {
 // Err reports a malformed page after Next has returned false.
 func (r *PageReader) Err() error {
 	if r.decoder.isTruncated {
-		return fmt.Errorf("decode page of %d bytes: truncated row or layout: %w", len(r.decoder.input), ErrMalformed)
+		return fmt.Errorf("decode page of %d bytes: malformed row, layout or series: %w", len(r.decoder.input), ErrMalformed)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
@@ -113,8 +114,8 @@ func (s *store) readPages(selection *row.Selection, reduction *aggregate.Query, 
 		}
 		resumeKey, isLastPage, err := s.reader.Scan(query, keys, reverse, merge.Limits{Bytes: 512 << 10}, page)
 		require.NoError(s.t, err)
-		if page.PermitsSections {
-			compact, _ = codec.AppendCompactPage(compact[:0], page)
+		if page.PermitsSeries && 2*page.GetSeriesBytes() < len(page.GetPage()) {
+			compact, _ = codec.AppendCompactPage(compact[:0], page.GetPage())
 		}
 		if isEnd = isLastPage; reverse {
 			keys.End = page.CopyResumeKey(resumeKey)
@@ -176,15 +177,34 @@ func BenchmarkReadings(b *testing.B) {
 			measure("count", &row.Selection{KeysOnly: true}, &aggregate.Query{}, false)
 			measure("scan", nil, nil, false)
 			measure("reverse", nil, nil, true)
-			page.PermitsSections = true
+			page.PermitsSeries = true
 			measure("remote", nil, nil, false)
-			page.PermitsSections = false
+			b.Run("client", func(b *testing.B) { files.measurePageDecoding(b, page) })
+			page.PermitsSeries = false
 			lastSeconds := int64(firstReadingSeconds + 900*set.fileCount*set.readingCount)
 			measure("last hour", &row.Selection{TimeRange: row.TimeRange{Start: (lastSeconds - 3600) * 1e6}}, nil, false)
 			b.Run("newest", func(b *testing.B) { files.measureShortScans(b, set.meterCount, 1, true) })
 			b.Run("96 rows", func(b *testing.B) { files.measureShortScans(b, set.meterCount, 96, false) })
 		})
 	}
+}
+
+// measurePageDecoding reports the CPU time for each row that a client unpacks from the first page.
+func (s *store) measurePageDecoding(b *testing.B, page *row.PageBuilder) {
+	page.Reset(nil)
+	_, _, err := s.reader.Scan(s.newQuery(nil), row.Range{}, false, merge.Limits{}, page)
+	require.NoError(b, err)
+	var reader row.PageReader
+	var unpacker row.Unpacker
+	var cells []row.Cell
+	start, series := getCPUTime(b), new(columnar.SeriesDecoder)
+	for b.Loop() {
+		for reader.ResetWithSeries(page.GetPage(), series); reader.Next(); {
+			cells, _ = unpacker.UnpackCells(&reader.Row, cells)
+		}
+	}
+	b.ReportMetric(float64(getCPUTime(b)-start)/float64(b.N*page.GetRowCount()), "ns/row")
+	b.ReportMetric(float64(len(page.GetPage()))/float64(page.GetRowCount()), "bytes/row")
 }
 
 // measureShortScans reports the CPU time for each row of scans from the start of a random meter, or in reverse from its end.

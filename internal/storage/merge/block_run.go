@@ -114,15 +114,7 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 			r.layout, pageColumnSet = current.block.AppendLayout(r.layout[:0], columnSet), columnSet
 			page.SetLayout(r.layout)
 		}
-		var addedCount int
-		if page.PermitsSections {
-			addedCount = records.AppendSection(page, index, step, maxRowCount-rowCount, endSize-page.GetSize())
-		}
-		if addedCount == 0 {
-			var buffer []byte
-			buffer, addedCount = records.AppendRecords(page.GetBuffer(), index, step, maxRowCount-rowCount, endSize-page.GetSize())
-			page.ExtendPage(buffer, addedCount, 0)
-		}
+		addedCount := records.AppendRecords(page, index, step, maxRowCount-rowCount, endSize-page.GetSize())
 		index, rowCount = index+addedCount*step, rowCount+addedCount
 	}
 	return rowCount

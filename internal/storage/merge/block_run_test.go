@@ -2,12 +2,16 @@ package merge_test
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -19,20 +23,54 @@ func TestReducerGetsRowsBetweenPatchesAsRuns(t *testing.T) {
 	require.Greater(t, result.runRowCount, 19_000)
 }
 
-func TestSectionsExpandToThePlainPageAroundLargeRows(t *testing.T) {
+func TestSeriesExpandToThePlainPageAroundLargeRows(t *testing.T) {
 	files := (&readingSet{meterCount: 3, fileCount: 1, readingCount: 500, correctedPercent: 1}).newStore(t)
 	files.mutateRow(string(formatReadingKey(1, 0)), newSetCell("m", "a", 1, strings.Repeat("large", 20_000)))
 	files.flushMemtable()
 	for _, reverse := range []bool{false, true} {
-		files.permitsSections = false
+		files.permitsSeries = false
 		expectedRows := files.scanRows(row.Range{}, reverse, merge.Limits{Bytes: 1 << 20}, nil)
-		files.permitsSections = true
+		files.permitsSeries = true
 		require.Equal(t, expectedRows, files.scanRows(row.Range{}, reverse, merge.Limits{Bytes: 1 << 20}, nil))
-		page := row.PageBuilder{PermitsSections: true}
+		page := row.PageBuilder{PermitsSeries: true}
 		_, _, err := files.reader.Scan(files.newQuery(nil), row.Range{}, reverse, merge.Limits{RowCount: 400}, &page)
 		require.NoError(t, err)
-		require.Less(t, 2*len(page.GetPage()), page.GetSize())
+		require.Less(t, len(page.GetPage()), 25*page.GetRowCount())
 	}
+}
+
+// The encoding of a block depends on all its rows: the lowest value is the base of its vector.
+func TestPageDoesNotDependOnValuesThatItOmits(t *testing.T) {
+	var pages []string
+	for _, omittedValue := range []uint64{3, 1 << 40, 5500} {
+		files := newStore(t, &pb.Family{Name: "m", MaxVersions: 1, TtlMicroseconds: 1000})
+		files.selectsBestCodec, files.blockBytes = true, 16<<10
+		for reading := range 200 {
+			value, timestamp := 5000+uint64(reading*reading%1000), int64(2000)
+			if reading < 10 || reading%50 == 0 || reading == 77 || reading == 133 || reading >= 190 {
+				value = omittedValue
+			}
+			if reading == 77 {
+				timestamp = int64(omittedValue % 997)
+			}
+			files.mutateRow(string(formatReadingKey(1, 900*reading)), newSetCell("m", "a", timestamp, string(binary.BigEndian.AppendUint64(nil, value))),
+				newSetCell("m", "unselected", timestamp, fmt.Sprint(omittedValue)))
+		}
+		files.flushMemtable()
+		for reading := 0; reading < 200; reading += 50 {
+			files.mutateRow(string(formatReadingKey(1, 900*reading)), row.Operation{Kind: row.DeleteRow})
+		}
+		files.mutateRow(string(formatReadingKey(1, 900*133)), newSetCell("m", "a", 2001, "correction"))
+		files.flushMemtable()
+		files.retention.Now = 2500
+		page, selection := row.PageBuilder{PermitsSeries: true}, &row.Selection{Columns: []row.Column{{Family: []byte("m"), Qualifier: []byte("a")}}}
+		_, _, err := files.reader.Scan(files.newQuery(selection), row.Range{Start: formatReadingKey(1, 900*10), End: formatReadingKey(1, 900*190)}, false, merge.Limits{}, &page)
+		require.NoError(t, err)
+		require.Equal(t, 176, page.GetRowCount())
+		require.Greater(t, 2*page.GetSeriesBytes(), len(page.GetPage()))
+		pages = append(pages, string(page.GetPage()))
+	}
+	require.Len(t, slices.Compact(pages), 1)
 }
 
 // countDataReads returns the reads of each file, oldest first, during a scan with a cache that has only the indexes.

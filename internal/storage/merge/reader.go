@@ -236,12 +236,6 @@ func checkRowSize(key []byte, byteCount int, memory *admission.Reservation) erro
 
 func (r *Reader) appendRow(page *row.PageBuilder, result *row.Row) error {
 	size := len(result.Layout) + len(result.Data)
-	if size > row.MaxSectionRowBytes {
-		if page.HasSections() {
-			return errRowTooLarge // The page ends before it.
-		}
-		page.PermitsSections = false
-	}
 	if size > fragmentBytes {
 		if err := checkRowSize(result.Key, size, r.request.Memory); err != nil {
 			return err

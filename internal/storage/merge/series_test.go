@@ -237,7 +237,7 @@ func (g *seriesGenerator) rearrangeFiles() {
 
 func (g *seriesGenerator) compareSeriesReads() {
 	limits := merge.Limits{RowCount: selectOne(&g.generator, 0, 0, 0, 20, 77), Bytes: selectOne(&g.generator, 0, 0, 3000), DeltaCount: selectOne(&g.generator, 0, 0, 50)}
-	g.files.permitsSections = g.IntN(2) == 0
+	g.files.permitsSeries = g.IntN(2) == 0
 	compareScan(g.t, g.files, g.expected, g.drawSeriesRange(), g.IntN(2) == 0, limits, g.drawSeriesSelection())
 
 	selection := g.drawSeriesSelection()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
@@ -24,7 +25,7 @@ type store struct {
 	blockBytes int
 	// selectsBestCodec is set for files as a server writes them.
 	selectsBestCodec bool
-	permitsSections  bool
+	permitsSeries    bool
 	// maxTailCount limits the oldest files that a query describes together.
 	maxTailCount int
 	cache        *blockcache.Cache
@@ -109,7 +110,7 @@ func (s *store) getRows(key string, selection *row.Selection) []string {
 }
 
 func (s *store) scanPage(keys row.Range, reverse bool, limits merge.Limits, selection *row.Selection) (rows []string, resumeKey []byte) {
-	page := row.PageBuilder{PermitsSections: s.permitsSections}
+	page := row.PageBuilder{PermitsSeries: s.permitsSeries}
 	resumeKey, isEnd, err := s.reader.Scan(s.newQuery(selection), keys, reverse, limits, &page)
 	require.NoError(s.t, err)
 	require.Equal(s.t, isEnd, resumeKey == nil)
@@ -141,16 +142,13 @@ func (s *store) scanRows(keys row.Range, reverse bool, limits merge.Limits, sele
 func (s *store) formatPage(page *row.PageBuilder) []string {
 	var rows []string
 	var reader row.PageReader
-	plain := page.GetPage()
-	if page.HasSections() {
-		var codec row.PageCodec
-		compact, isComplete := codec.AppendCompactPage(nil, page)
-		require.True(s.t, isComplete)
-		var err error
-		plain, err = codec.ExpandPage(nil, compact, page.GetSize())
+	var codec row.PageCodec
+	if compact, isComplete := codec.AppendCompactPage(nil, page.GetPage()); isComplete && page.PermitsSeries {
+		plain, err := codec.ExpandPage(nil, compact, page.GetSize())
 		require.NoError(s.t, err)
+		require.Equal(s.t, page.GetPage(), plain)
 	}
-	for reader.Reset(plain); reader.Next(); {
+	for reader.ResetWithSeries(page.GetPage(), new(columnar.SeriesDecoder)); reader.Next(); {
 		cells, err := reader.Row.AppendCells(nil)
 		require.NoError(s.t, err)
 		// A digest depends on this, and a lower timestamp would be that of a cell that is not selected.

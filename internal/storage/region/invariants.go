@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -13,23 +14,15 @@ func assertScannedRows(page *row.PageBuilder, skippedCount int, keys row.Range, 
 	if page.HasReducer() {
 		return
 	}
-	plain := page.GetPage()
-	if page.HasSections() {
-		var codec row.PageCodec
-		compact, isComplete := codec.AppendCompactPage(nil, page)
-		var err error
-		plain, err = codec.ExpandPage(nil, compact, page.GetSize())
-		invariants.Assert(isComplete && err == nil, "scan of %q built invalid sections: isComplete=%t, err=%v", keys, isComplete, err)
-	}
 	var reader row.PageReader
 	var previousKey []byte
-	for reader.Reset(plain); reader.Next(); skippedCount-- {
+	for reader.ResetWithSeries(page.GetPage(), new(columnar.SeriesDecoder)); reader.Next(); skippedCount-- {
 		if key := reader.Row.Key; skippedCount <= 0 {
 			order := bytes.Compare(previousKey, key)
 			invariants.Assert(previousKey == nil || order != 0 && order > 0 == reverse, "scan with reverse=%t has key %q after %q", reverse, key, previousKey)
 			invariants.Assert(keys.Contains(key), "scan of %q has key %q", keys, key)
 			invariants.Assert(resumeKey == nil || bytes.Compare(key, resumeKey) >= 0 == reverse, "scan with reverse=%t has key %q and resumeKey=%q", reverse, key, resumeKey)
-			previousKey = key
+			previousKey = append(previousKey[:0], key...)
 		}
 	}
 	invariants.Assert(reader.Err() == nil, "scan of %q built an invalid page: %v", keys, reader.Err())

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
@@ -429,23 +430,21 @@ func (c *seriesComparison) scanPages(keys row.Range, reverse bool, selection *ro
 
 func (c *seriesComparison) compareSeriesScan(keys row.Range, selection *row.Selection) {
 	var rows []decodedRow
-	reverse, permitsSections := c.drawChance(40), c.drawChance(50)
-	c.scanPages(keys, reverse, selection, func(page *row.PageBuilder) { page.PermitsSections = permitsSections }, func(page *row.PageBuilder) {
-		if page.HasSections() {
-			var codec row.PageCodec
-			compact, isComplete := codec.AppendCompactPage(nil, page)
-			require.True(c.t, isComplete)
-			plain, err := codec.ExpandPage(nil, compact, page.GetSize())
-			require.NoError(c.t, err)
-			page = &row.PageBuilder{}
-			page.ExtendPage(plain, 0, 0)
+	reverse, permitsSeries := c.drawChance(40), c.drawChance(50)
+	c.scanPages(keys, reverse, selection, func(page *row.PageBuilder) { page.PermitsSeries = permitsSeries }, func(page *row.PageBuilder) {
+		var reader row.PageReader
+		var plain row.PageBuilder
+		for reader.ResetWithSeries(page.GetPage(), new(columnar.SeriesDecoder)); reader.Next(); {
+			plain.AppendRow(&reader.Row)
 		}
+		require.NoError(c.t, reader.Err())
+		page = &plain
 		rows = append(rows, decodePage(c.t, page)...)
 	})
 	if reverse {
 		slices.Reverse(rows)
 	}
-	c.requireSameRows(c.model.Scan(keys, selection), rows, "scan %q, reverse=%t, sections=%t, selection %+v", keys, reverse, permitsSections, selection)
+	c.requireSameRows(c.model.Scan(keys, selection), rows, "scan %q, reverse=%t, series=%t, selection %+v", keys, reverse, permitsSeries, selection)
 }
 
 // requireSameRows is requireEqualRows from the first difference on.

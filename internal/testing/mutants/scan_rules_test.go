@@ -210,23 +210,33 @@ var scanMutants = []mutant{
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
-		"scan: section, a page with one takes no large row",
-		"storage/merge/reader.go", "return errRowTooLarge // The page ends before it.", "_ = size",
-		"storage/merge", "SectionsExpand",
-	},
-	{
-		"scan: section, a page with a large row takes none",
-		"storage/merge/reader.go", "page.PermitsSections = false", "",
-		"storage/merge", "SectionsExpand",
-	},
-	{
-		"scan: section, it has only integers of 8 bytes",
-		"protocol/columnar/records.go", " && column.Length == 8", "",
+		"scan: series, only integers of 8 bytes are words",
+		"protocol/columnar/page_series.go", "cell.Format != wordFormat", "cell.Kind != KindInteger",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
-		"scan: section, it ends at a row with another timestamp or an absent cell",
-		"protocol/columnar/records.go", " && d.deviations[position+count*step] == 0", "",
+		"scan: series, it ends at a row with another code",
+		"protocol/columnar/records.go", "decoded.codes != nil && decoded.codes[next] != decoded.codes[position] || ", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: series, it ends at a row with a timestamp offset",
+		"protocol/columnar/records.go", " || decoded.offsets != nil && decoded.offsets[next] != 0", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: series, even suffixes end with their run",
+		"protocol/columnar/records.go", "d.start+start+count <= run.End", "true",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: seek, a cursor opens where it has skipped to",
+		"storage/merge/merger.go", " || m.hasSkipped:", ":",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: seek, a suffix range includes its ends",
+		"protocol/columnar/suffix_range.go", "r.Highest < other.Lowest", "r.Highest <= other.Lowest",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
