@@ -65,6 +65,16 @@ func (c *locationCache) isRerouted(tableName string, previous *route) bool {
 	return current.location != previous.location
 }
 
+// isLive reports whether connection is that of a live server.
+func (c *locationCache) isLive(connection *rpc.Client) bool {
+	for _, server := range c.servers {
+		if server.connection == connection && server.isLive {
+			return true
+		}
+	}
+	return false
+}
+
 // unshareTables returns tables for a change. It copies the map once for each state.
 func (c *locationCache) unshareTables() map[string]cachedTable {
 	if c.sharesTables {

@@ -19,14 +19,20 @@ import (
 
 const (
 	// The first poll is due after a random delay between firstPollDelay and twice that, which
-	// keeps it out of a cold start. Each later one is due up to maxRenewalDelay after the last.
+	// keeps it out of a cold start. Each later one is due between minRenewalDelay and maxRenewalDelay
+	// after the last, when the requests that waited for a failover are answered.
 	firstPollDelay  = 3 * time.Second
+	minRenewalDelay = 50 * time.Millisecond
 	maxRenewalDelay = 250 * time.Millisecond
 )
 
 var errNoPollServer = errors.New("no server answers a probe")
 
 func drawFirstPollDelay() time.Duration { return firstPollDelay + rand.N(firstPollDelay) }
+
+func drawRenewalDelay() time.Duration {
+	return minRenewalDelay + rand.N(maxRenewalDelay-minRenewalDelay)
+}
 
 // poller keeps one poll in progress while the client sends requests, so that the routes
 // of a failover arrive before any request to the failed server has timed out.
@@ -46,6 +52,9 @@ type poller struct {
 	isPollingUnprobed atomic.Bool
 	// stalled signals a stalled request.
 	stalled chan struct{}
+	// reporter is nil, or the server whose answer to the last poll had a change of the servers. The
+	// next poll goes there without a probe. Only the goroutine of the poll in progress uses it.
+	reporter *rpc.Client
 
 	mutex sync.Mutex
 	// cancelPoll is nil unless a poll is in progress.
@@ -112,7 +121,7 @@ func (p *poller) endPoll() {
 }
 
 func (p *poller) runPoll(ctx context.Context, request *pb.PollRoutesRequest) {
-	renewalDelay, startTime := rand.N(maxRenewalDelay), time.Now()
+	renewalDelay, startTime := drawRenewalDelay(), time.Now()
 	if err := p.pollUntilAnswered(ctx, request); errors.Is(err, errNoPollServer) {
 		renewalDelay = drawFirstPollDelay()
 	} else if err != nil {
@@ -129,7 +138,10 @@ func (p *poller) runPoll(ctx context.Context, request *pb.PollRoutesRequest) {
 
 // pollUntilAnswered returns errNoPollServer only while no request waits.
 func (p *poller) pollUntilAnswered(ctx context.Context, request *pb.PollRoutesRequest) error {
-	var connection *rpc.Client
+	connection := p.reporter
+	if p.reporter = nil; p.router.failedServers.IsSuspected(connection) || !p.router.cache.Load().isLive(connection) {
+		connection = nil
+	}
 	backoff := clock.Backoff{Min: time.Millisecond, Max: probeInterval}
 	for moveCount := 0; ; moveCount++ {
 		if connection == nil {
@@ -153,32 +165,39 @@ func (p *poller) pollUntilAnswered(ctx context.Context, request *pb.PollRoutesRe
 	}
 }
 
-// pollServer sends one poll. If monitorServer or watchServer cancels it, next is the server of the following one.
+// pollServer sends one poll. If monitorServer or the watch cancels it, next is the server of the following one.
+// The connection's reader applies the answer, because requests wait for it.
 func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCount int, request *pb.PollRoutesRequest) (next *rpc.Client, err error) {
 	timeout := 2 * catalog.PollDuration
 	if request.IsStanding {
 		timeout += catalog.StandingPollDuration
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
-	var monitor sync.WaitGroup
-	monitor.Go(func() {
-		defer cancel()
-		next = p.monitorServer(ctx, connection, moveCount, request.IsStanding)
-	})
-	var watcher *rpc.Client
-	monitor.Go(func() {
-		if watcher = p.watchServer(ctx, connection); watcher != nil {
-			cancel()
-		}
-	})
+	defer cancel()
 	p.router.requestCount.Add(1)
-	update, err := clientrpc.PollRoutes.Call(ctx, connection, request)
-	if err == nil {
-		err = p.applyUpdate(request, update)
+	result, watcher := make(chan error, 1), make(chan *rpc.Client, 1)
+	hasServerChange := false
+	poll := clientrpc.PollRoutes.Send(connection, request, func(update *pb.RouteUpdate, err error) {
+		if err == nil {
+			err, hasServerChange = p.applyUpdate(request, update), update.HasServerDelta && len(update.Servers) > 0
+		}
+		result <- err
+		cancel()
+	})
+	watch := p.watchServer(connection, func(reporter *rpc.Client) {
+		watcher <- reporter
+		cancel()
+	})
+	next = p.monitorServer(ctx, connection, moveCount, request.IsStanding)
+	watch.CancelCall()
+	if isCanceled, isSent := poll.CancelCall(); isCanceled {
+		err = &rpc.TransportError{Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: isSent, Err: cmp.Or(ctx.Err(), context.Canceled)}
+	} else if err = <-result; hasServerChange {
+		p.reporter = connection
 	}
-	cancel()
-	monitor.Wait()
-	next = cmp.Or(watcher, next)
+	if len(watcher) > 0 {
+		next = <-watcher
+	}
 	request.IsStanding = request.IsStanding && next != connection
 	return next, err
 }
@@ -202,9 +221,8 @@ func (p *poller) pollUnprobedServer(connection *rpc.Client) {
 	})
 }
 
-// applyUpdate also disconnects from the servers that have failed, so that the requests
-// in flight to a silent one are rerouted before they stall. A client that spreads its requests
-// dials the servers that have arrived, so that no request waits for that handshake.
+// applyUpdate also reroutes the requests in flight to the servers that have failed. A client that
+// spreads its requests dials the servers that have arrived, so that no request waits for that handshake.
 func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpdate) error {
 	p.router.prefersSeeds.Store(false)
 	previous := p.router.cache.Load().servers
@@ -214,7 +232,8 @@ func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpda
 	for _, server := range update.Servers {
 		switch wasLive, isLive := previous[server.Id].isLive, current[server.Id].isLive; {
 		case wasLive && !isLive:
-			previous[server.Id].connection.Disconnect()
+			p.router.watchdog.rerouteCalls(previous[server.Id].connection)
+			p.scheduleDisconnect(server.Id, previous[server.Id].connection)
 		case isLive && !wasLive:
 			arrivals = append(arrivals, current[server.Id].connection)
 		}
@@ -225,6 +244,15 @@ func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpda
 		}
 	}
 	return err
+}
+
+// scheduleDisconnect ends the other calls to a failed server. It lets the rerouted requests of all clients go first.
+func (p *poller) scheduleDisconnect(serverID uint64, connection *rpc.Client) {
+	time.AfterFunc(drawRenewalDelay(), func() {
+		if server := p.router.cache.Load().servers[serverID]; !server.isLive || server.connection != connection {
+			connection.Disconnect()
+		}
+	})
 }
 
 // isConnectedToHalf reports whether at least half of the live servers have a connection.

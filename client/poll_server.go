@@ -77,8 +77,8 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, move
 }
 
 // watchServer asks a second server to report the departure of the poll's, which cannot report its
-// own. It then returns that second server. It returns nil after any failure, and when ctx ends.
-func (p *poller) watchServer(ctx context.Context, polled *rpc.Client) (watcher *rpc.Client) {
+// own. onDeparture then receives that second server, and must not block. A failure is not reported.
+func (p *poller) watchServer(polled *rpc.Client, onDeparture func(watcher *rpc.Client)) rpc.PendingCall {
 	cache := p.router.cache.Load()
 	candidates := slices.DeleteFunc(p.router.listCandidates(), func(connection *rpc.Client) bool { return connection == polled })
 	for serverID, server := range cache.servers {
@@ -86,12 +86,13 @@ func (p *poller) watchServer(ctx context.Context, polled *rpc.Client) (watcher *
 			continue
 		}
 		request := &pb.WatchServerRequest{ServerId: serverID, LiveVersion: server.version, ClusterId: cache.clusterID}
-		if _, err := clientrpc.WatchServer.Call(ctx, candidates[0], request); err != nil {
-			break
-		}
-		return candidates[0]
+		return clientrpc.WatchServer.Send(candidates[0], request, func(_ *pb.Empty, err error) {
+			if err == nil {
+				onDeparture(candidates[0])
+			}
+		})
 	}
-	return nil
+	return rpc.PendingCall{}
 }
 
 type probeResult struct {

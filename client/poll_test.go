@@ -255,9 +255,12 @@ func TestWatchOfAStaleServerMovesNoPoll(t *testing.T) {
 		time.Sleep(2 * suspicionDuration)
 		router := &table.client.router
 		for range 20 {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			require.Nil(t, router.poller.watchServer(ctx, router.cache.Load().servers[2].connection))
-			cancel()
+			watch := router.poller.watchServer(router.cache.Load().servers[2].connection, func(watcher *rpc.Client) {
+				assert.Nil(t, watcher)
+			})
+			time.Sleep(time.Second)
+			isPending, _ := watch.CancelCall()
+			require.True(t, isPending)
 		}
 	})
 }
@@ -305,5 +308,24 @@ func TestClientOfOneServerDoesNotConnectToAnAddedOne(t *testing.T) {
 		added := table.client.router.cache.Load().servers[13]
 		require.True(t, added.isLive)
 		require.False(t, added.connection.IsConnected())
+	})
+}
+
+func TestFailoverCostsAnIdleClientNoProbeAndEndsItsConnection(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		cluster.putRows("a")
+		tables := openPollingTables(t, cluster, 40)
+		initialProbeCount := cluster.probeCount.Load()
+		cluster.fabric.Isolate("server-2")
+		cluster.recoverServer(2)
+		time.Sleep(maxRenewalDelay)
+		initialRequestCount := countCatalogRequests(tables)
+		for _, table := range tables {
+			require.False(t, table.client.router.cache.Load().servers[2].connection.IsConnected())
+			requireValue(t, table, "a", "a")
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, initialRequestCount+len(tables), countCatalogRequests(tables), "each client renews its poll")
+		require.Equal(t, initialProbeCount, cluster.probeCount.Load())
 	})
 }

@@ -146,6 +146,28 @@ func (w *watchdog) recordNewCache() {
 	}
 }
 
+// rerouteCalls ends the attempts in flight on the connection of a failed server. It runs their callbacks.
+func (w *watchdog) rerouteCalls(connection *rpc.Client) {
+	type canceledCall struct {
+		*call
+		isSent bool
+	}
+	canceledCalls := make([]canceledCall, 0, 8)
+	w.mutex.Lock()
+	for c := w.oldest; c != nil; c = c.next {
+		if c.destination.server.connection != connection {
+			continue
+		}
+		if isCanceled, isSent := c.pending.CancelCall(); isCanceled {
+			canceledCalls = append(canceledCalls, canceledCall{c, isSent})
+		}
+	}
+	w.mutex.Unlock()
+	for _, c := range canceledCalls {
+		c.handleReply(nil, &rpc.TransportError{Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: c.isSent, Err: errRerouted})
+	}
+}
+
 // checkCalls runs when the timer expires, and at least once per stall timeout while a call is stalled.
 func (w *watchdog) checkCalls() {
 	w.mutex.Lock()

@@ -154,14 +154,16 @@ func (m *RangeMap[V]) overlayEntries(entries []Entry[V]) *RangeMap[V] {
 func (m *RangeMap[V]) replaceValues(chunkIndex int, chunkEnd []byte, entries []Entry[V]) (result chunk[V], rest []Entry[V], found bool) {
 	result = m.chunks[chunkIndex]
 	result.values = slices.Clone(result.values)
-	for ; len(entries) > 0 && isBeforeEnd(entries[0].Start, chunkEnd); entries = entries[1:] {
+	result.keys.touchCacheLines()
+	for index := 0; len(entries) > 0 && isBeforeEnd(entries[0].Start, chunkEnd); entries = entries[1:] {
 		entry := &entries[0]
-		index := max(result.keys.findFloor(entry.Start, false), 0)
-		old := m.getEntry(chunkIndex, index)
-		if !bytes.Equal(old.Start, entry.Start) || !bytes.Equal(old.End, entry.End) {
+		for index < len(result.values) && !bytes.Equal(result.keys.getKey(index), entry.Start) {
+			index++
+		}
+		if index == len(result.values) || !bytes.Equal(m.getEntry(chunkIndex, index).End, entry.End) {
 			return result, nil, false
 		}
-		if version := entry.Value.GetVersion(); version >= old.Value.GetVersion() {
+		if version := entry.Value.GetVersion(); version >= result.values[index].GetVersion() {
 			result.values[index], result.maxVersion = entry.Value, max(result.maxVersion, version)
 		}
 	}

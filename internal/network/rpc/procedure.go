@@ -35,6 +35,23 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 	return decodeMessage[Response](payload)
 }
 
+// Send is Call with the rules of [Client.Send]. It saves a goroutine for a long wait.
+func (p Procedure[Request, Response]) Send(client *Client, request Request, onReply func(Response, error)) PendingCall {
+	var none Response
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		go onReply(none, Errorf(CodeInvalid, "encode %T: %w", request, err))
+		return PendingCall{}
+	}
+	return client.Send(p.Method, payload, func(payload []byte, err error) {
+		if err != nil {
+			onReply(none, err)
+		} else {
+			onReply(decodeMessage[Response](payload))
+		}
+	})
+}
+
 // Handle serves the procedure. Each call runs as an AsyncHandler.
 func (p Procedure[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
 	serveCall := func(ctx context.Context, payload []byte) ([]byte, error) {
