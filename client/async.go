@@ -89,7 +89,7 @@ func (a *asyncCall) startRequest(validationErr error) {
 		return
 	}
 	destination, _ := a.table.client.router.cache.Load().findRoute(a.table.name, a.target)
-	if destination.server.connection == nil || a.ctx.Err() != nil || a.countExcess(&destination) > 0 {
+	if destination.server.connection == nil || a.ctx.Err() != nil || a.needsTurn(&destination) {
 		go a.retryRequest(nil)
 		return
 	}

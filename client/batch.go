@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -62,6 +64,8 @@ type batch struct {
 	// retryRoute and retry belong to the round's entry that is due first.
 	retryRoute *route
 	retry      retryPlan
+	// isRefused is set if a server has refused a frame of the round for its load.
+	isRefused bool
 }
 
 // sendBatch sets the reply or the error of every entry that is not done. It stops
@@ -76,6 +80,7 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 			first++
 			continue
 		}
+		hadBegun := b.progress.hasBegun.Load()
 		err := b.runRound(first)
 		switch {
 		case err != nil:
@@ -87,6 +92,7 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 			// entry. A long batch that progresses has some refusal in most rounds.
 			b.releaseContext()
 			b.operation = operation{table: t, ctx: ctx, progress: b.progress}
+		case b.isRefused && !hadBegun && b.progress.hasBegun.Load(): // Another server has done its part, so the next attempt is preferred.
 		case b.retryRoute != nil:
 			b.waitForRetry(b.retryRoute, b.retry)
 		}
@@ -196,29 +202,32 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 	return frames, nil
 }
 
-// waitForFullestWindow admits the batch as a whole, before it is encoded. If each frame waited
-// by itself, an overloaded cluster would apply a part of every batch and complete none.
-func (b *batch) waitForFullestWindow(first int) (*rpc.Turn, error) {
-	var fullest route
-	maxExcessCount, endIndex := 0, min(first+batchWindowSize, len(b.entries))
+// waitForTurns admits the batch as a whole, before it is encoded. If each frame waited by itself, an overloaded
+// cluster would apply a part of every batch and complete none. All batches take their turns in one order.
+func (b *batch) waitForTurns(first int) (turns []*rpc.Turn, err error) {
+	var sample [sampledEntryCount]route
+	owners, endIndex := sample[:0], min(first+batchWindowSize, len(b.entries))
 	for index := first; index < endIndex && !b.progress.isAdmitted.Load(); index += 1 + (endIndex-first)/sampledEntryCount {
 		entry := &b.entries[index]
-		destination, _ := b.table.client.router.cache.Load().findRoute(b.table.name, clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
-		if excessCount := b.countExcess(&destination); excessCount > maxExcessCount {
-			fullest, maxExcessCount = destination, excessCount
+		owner, _ := b.table.client.router.cache.Load().findRoute(b.table.name, clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
+		owners = append(owners, owner)
+	}
+	slices.SortFunc(owners, func(a, b route) int { return cmp.Compare(a.location.ServerID, b.location.ServerID) })
+	for index := 0; index < len(owners) && err == nil; index++ {
+		if owner := &owners[index]; (index == 0 || owner.location.ServerID != owners[index-1].location.ServerID) && b.needsTurn(owner) {
+			var turn *rpc.Turn
+			turn, err = b.waitForTurn(owner, len(turns) > 0)
+			turns = append(turns, turn)
 		}
 	}
-	if maxExcessCount == 0 {
-		return nil, nil
-	}
-	return b.waitForTurn(&fullest)
+	return turns, err
 }
 
 // runRound exchanges the next attempts of the entries from index first. An error ends the batch.
 func (b *batch) runRound(first int) error {
-	b.retryRoute = nil
+	b.retryRoute, b.isRefused = nil, false
 	var frames map[*rpc.Client]*batchFrame
-	turn, err := b.waitForFullestWindow(first)
+	turns, err := b.waitForTurns(first)
 	if err == nil {
 		frames, err = b.buildFrames(first)
 	}
@@ -227,7 +236,9 @@ func (b *batch) runRound(first int) error {
 			frame.call.sendRequest(&b.operation, b.method, &frame.entries[0].route)
 		}
 	}
-	turn.FinishTurn()
+	for _, turn := range turns {
+		turn.FinishTurn()
+	}
 	for _, frame := range frames {
 		if err == nil {
 			b.receiveFrame(frame)
@@ -240,6 +251,7 @@ func (b *batch) runRound(first int) error {
 func (b *batch) receiveFrame(frame *batchFrame) {
 	var outcomes [][]byte
 	frameErr := frame.call.awaitReply(&b.operation)
+	b.isRefused = b.isRefused || rpc.GetCode(frameErr) == rpc.CodeOverloaded
 	if frameErr == nil {
 		outcomes, frameErr = decodeOutcomes(frame)
 	}

@@ -91,8 +91,8 @@ func (o *operation) sendUntilAnswered(method rpc.Method, target clientrpc.Target
 	defer func() { turn.FinishTurn() }()
 	for err == nil {
 		destination, err = o.findRoute(target)
-		if err == nil && turn == nil && o.countExcess(&destination) > 0 {
-			turn, err = o.waitForTurn(&destination)
+		if err == nil && turn == nil && o.needsTurn(&destination) {
+			turn, err = o.waitForTurn(&destination, false)
 			continue
 		}
 		if err != nil {

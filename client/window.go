@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
@@ -73,20 +74,17 @@ func (o *operation) getTerms() (terms rpc.Terms) {
 	return terms
 }
 
-// countExcess returns zero if the next attempt needs no turn at destination.
-func (o *operation) countExcess(destination *route) int {
-	if o.progress != nil && o.progress.isAdmitted.Load() {
-		return 0
-	}
-	return destination.server.connection.GetExcessCount(o.progress.getWindow())
+// needsTurn reports whether the next attempt must wait for a window of destination.
+func (o *operation) needsTurn(destination *route) bool {
+	return (o.progress == nil || !o.progress.isAdmitted.Load()) && destination.server.connection.IsWindowFull(o.progress.getWindow())
 }
 
 // waitForTurn returns once the operation may send to destination, or that route has changed. The caller then
 // finds the route again, and finishes the turn after it has sent its request. An error ends the operation.
-func (o *operation) waitForTurn(destination *route) (turn *rpc.Turn, err error) {
+func (o *operation) waitForTurn(destination *route, hasOtherTurn bool) (turn *rpc.Turn, err error) {
 	o.beginStall()
 	router, connection, start := &o.table.client.router, destination.server.connection, time.Now()
-	turn = connection.RequestTurn(o.progress.getWindow(), o.getRemainingTime())
+	turn = connection.RequestTurn(o.progress.getWindow(), admission.Terms{Timeout: o.getRemainingTime(), HasBegun: hasOtherTurn})
 	var admitted chan struct{}
 	if o.progress != nil {
 		admitted = o.progress.admitted
@@ -118,6 +116,7 @@ func (o *operation) waitForTurn(destination *route) (turn *rpc.Turn, err error) 
 		router.watchdog.recordUnansweredLookup(connection, knownSilence)
 		err = newContextError(o.ctx, rpc.ErrBacklog)
 	}
-	o.isDelayed = time.Since(start) >= rpc.MinReportedDelay
+	waitDuration := time.Since(start)
+	o.isDelayed, o.stallTime = o.isDelayed || waitDuration >= rpc.MinReportedDelay, o.stallTime.Add(waitDuration) // The wait lengthens no backoff.
 	return turn, err
 }

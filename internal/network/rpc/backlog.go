@@ -30,7 +30,7 @@ const (
 	windowCount
 )
 
-var minWindowSizes = [windowCount]int{WindowRow: backloggedCallCount, WindowBatch: 2, WindowScan: 1}
+var minWindowSizes = [windowCount]int{WindowRow: backloggedCallCount, WindowBatch: 1, WindowScan: 1}
 
 // windowState is a Window of one connection.
 type windowState struct {
@@ -183,26 +183,23 @@ type Turn struct {
 	window Window
 }
 
-// GetExcessCount returns zero if window has room, and otherwise one more than its waiters. A nil client has room.
-func (c *Client) GetExcessCount(window Window) int {
+// IsWindowFull reports whether a call needs a Turn. A nil client has room.
+func (c *Client) IsWindowFull(window Window) bool {
 	if c == nil || !c.hasWindows.Load() {
-		return 0
+		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current.hasFailed.Load() || c.current.backlog.hasRoom(window) {
-		return 0
-	}
-	return c.current.backlog.windows[window].queue.GetLength() + 1
+	return !c.current.hasFailed.Load() && !c.current.backlog.hasRoom(window)
 }
 
-// RequestTurn queues a call for which GetExcessCount was positive. The caller waits for the
+// RequestTurn queues a call for which IsWindowFull was true. The caller waits for the
 // turn's decision, sends the call if it was admitted, and in any case calls FinishTurn.
-func (c *Client) RequestTurn(window Window, timeout time.Duration) *Turn {
+func (c *Client) RequestTurn(window Window, terms admission.Terms) *Turn {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	conn := c.current
-	turn := &Turn{conn.backlog.windows[window].queue.AddWaiter(admission.Terms{Timeout: timeout}), conn, window}
+	turn := &Turn{conn.backlog.windows[window].queue.AddWaiter(terms), conn, window}
 	conn.admitTurnsLocked()
 	return turn
 }

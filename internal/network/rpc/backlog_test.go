@@ -16,8 +16,8 @@ import (
 func callInWindow(client *Client, window Window, timeout time.Duration) bool {
 	deadline, expiry := time.Now().Add(timeout), time.After(timeout)
 	var turn *Turn
-	if client.GetExcessCount(window) > 0 {
-		turn = client.RequestTurn(window, timeout)
+	if client.IsWindowFull(window) {
+		turn = client.RequestTurn(window, admission.Terms{Timeout: timeout})
 		select {
 		case <-turn.Decided:
 		case <-expiry:
@@ -86,8 +86,8 @@ func TestQueueDelayLimitsOnlyItsWindow(t *testing.T) {
 			time.AfterFunc(delay+serviceTime, func() { responder.Reply(nil) })
 		})
 		time.AfterFunc(5*time.Second, func() {
-			require.Positive(t, client.GetExcessCount(WindowBatch))
-			require.Zero(t, client.GetExcessCount(WindowRow)+client.GetExcessCount(WindowScan))
+			require.True(t, client.IsWindowFull(WindowBatch))
+			require.False(t, client.IsWindowFull(WindowRow) || client.IsWindowFull(WindowScan))
 		})
 		checkOverload(t, client, WindowBatch, serviceTime, 2*time.Second, 5)
 		require.Less(t, maxDelay, 6*maxTargetDelay)
@@ -103,7 +103,7 @@ func TestCallsThatWaitInsideTheServerAreNoBacklog(t *testing.T) {
 		_, server, client := startMemoryPair(t)
 		server.Handle(methodCustom, func(call *Call) { call.Detach() })
 		for range 10 * backloggedCallCount {
-			require.Zero(t, client.GetExcessCount(WindowRow))
+			require.False(t, client.IsWindowFull(WindowRow))
 			client.SendWithTerms(methodCustom, Terms{}, nil, func([]byte, error) {})
 			time.Sleep(maxTargetDelay)
 		}
