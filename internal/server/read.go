@@ -67,6 +67,7 @@ func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 // owned the region, at some instant after the request's arrival.
 func (r *reader) pinView(target *clientrpc.Target) (view region.View, route *pb.Route, err error) {
 	_, err = r.server.admitRequest(&r.from, target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool {
+		owned.PrefetchRead()
 		view, route = owned.AcquireView(), owned.route
 		if owned.isServing(&r.from) {
 			return true

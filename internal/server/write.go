@@ -84,7 +84,10 @@ func (s *Server) admitWrite(from *caller, target *clientrpc.Target, writerToken 
 	if target.TableID == clientrpc.SystemTableID {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "table %s is read-only", clientrpc.SystemTableName)
 	}
-	owned, err := s.admitRequest(from, target, pb.Right_RIGHT_WRITE, func(owned *ownedRegion) bool { return owned.isServing(from) })
+	owned, err := s.admitRequest(from, target, pb.Right_RIGHT_WRITE, func(owned *ownedRegion) bool {
+		owned.PrefetchWrite()
+		return owned.isServing(from)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -36,10 +36,3 @@ func (s Span) Load() { loadLines(s.start, s.end) }
 
 // LoadObject prefetches *object, which may be nil.
 func LoadObject[Object any](object *Object) { GetObjectSpan(object).Load() }
-
-// LoadSpans prefetches each of spans.
-func LoadSpans(spans []Span) {
-	for _, span := range spans {
-		span.Load()
-	}
-}

@@ -2,6 +2,7 @@ package prefetch
 
 import (
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,5 +18,14 @@ func TestSpanCoversEveryLineAndSurvivesItsMemory(t *testing.T) {
 	require.Zero(t, GetObjectSpan[int](nil))
 	require.Zero(t, GetSliceSpan(memory[3:3]))
 	require.NoError(t, unix.Munmap(memory))
-	require.NotPanics(t, func() { LoadSpans([]Span{whole, part, {}}) })
+	require.NotPanics(t, whole.Load)
+}
+
+func TestListSkipsEmptySpansAndEndsAtItsLength(t *testing.T) {
+	var list [2]atomic.Uintptr
+	SetList(list[:], []Span{{}, {lineBytes, 2*lineBytes + 1}, {4096, 1 << 20}, {8192, 8193}})
+	require.Equal(t, []uintptr{lineBytes + 2, 4096 + 63}, []uintptr{list[0].Load(), list[1].Load()})
+	require.NotPanics(t, func() { LoadList(list[:]) })
+	SetList(list[:], []Span{{8192, 8193}})
+	require.Equal(t, []uintptr{8192 + 1, 0}, []uintptr{list[0].Load(), list[1].Load()})
 }

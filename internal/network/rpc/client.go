@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
@@ -25,6 +26,8 @@ type Client struct {
 	identitySource IdentitySource
 	// hasWindows is set while a Window of the current connection is limited.
 	hasWindows atomic.Bool
+	// hotMemory is that of the last established connection.
+	hotMemory [transport.MaxHotSpanCount]atomic.Uintptr
 
 	mutex     sync.Mutex // also guards the fields of clientConn that say so
 	current   *clientConn
@@ -107,6 +110,7 @@ func (c *Client) Send(method Method, payload []byte, onReply func(payload []byte
 
 // sendRequest has nil terms, unless it is called by SendWithTerms.
 func (c *Client) sendRequest(request header, terms *Terms, payload []byte, onReply func([]byte, error)) PendingCall {
+	prefetch.LoadList(c.hotMemory[:])
 	pending, writer, err := c.enqueueRequest(request, terms, payload, onReply)
 	if err != nil {
 		go onReply(nil, err)
@@ -136,7 +140,7 @@ func (c *Client) enqueueRequest(request header, terms *Terms, payload []byte, on
 	}
 	if c.identitySource != nil && !conn.identifyLocked(c.identitySource) || !conn.enqueueCallLocked(request, payload, onReply) {
 		return PendingCall{}, writer, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
-			c.address, len(conn.pending), conn.writer.unwrittenBytes.Load())
+			c.address, conn.pending.count, conn.writer.unwrittenBytes.Load())
 	}
 	if terms != nil {
 		conn.backlog.recordSent(conn.lastCallID, *terms)

@@ -1,17 +1,15 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"net"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
@@ -24,6 +22,7 @@ type clientConn struct {
 	cancel   context.CancelCauseFunc
 	ready    chan struct{} // closed after the handshake
 	writer   frameWriter
+	reader   frameReader
 	isDialed atomic.Bool
 	// hasFailed precedes the end of ctx, whose Err costs a cache miss for each request.
 	hasFailed atomic.Bool
@@ -35,7 +34,7 @@ type clientConn struct {
 	established bool
 	isWatched   bool // by a caller of Connect
 	lastCallID  uint32
-	pending     map[uint32]func([]byte, error)
+	pending     pendingCalls
 	backlog     backlogLimit
 	// isIdentified is set once a MethodIdentify with expectedClusterID is queued.
 	isIdentified      bool
@@ -43,7 +42,7 @@ type clientConn struct {
 }
 
 func startClientConn(client *Client) *clientConn {
-	c := &clientConn{client: client, ready: make(chan struct{}), pending: map[uint32]func([]byte, error){}}
+	c := &clientConn{client: client, ready: make(chan struct{})}
 	c.writer.slowWriteCount = &client.slowWriteCount
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	go func() {
@@ -74,9 +73,13 @@ func (c *clientConn) runConnection() {
 		return
 	}
 	c.writer.attachConnection(conn, c.failEstablished)
+	if prefetcher, ok := conn.(transport.Prefetcher); ok {
+		prefetch.SetList(c.client.hotMemory[:], prefetcher.AppendHotSpans([]prefetch.Span{prefetch.GetObjectSpan(c)}))
+	}
 	c.markEstablished(time.Since(dialTime))
 	c.writer.flushQueue()
-	c.failEstablished((&frameReader{handler: c}).readFrames(conn))
+	c.reader.handler = c
+	c.failEstablished(c.reader.readFrames(conn))
 }
 
 // markEstablished drops the requests that were canceled during the dial, whose
@@ -85,18 +88,18 @@ func (c *clientConn) markEstablished(dialDuration time.Duration) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.writer.retainFrames(func(h header) bool {
-		if c.pending[h.callID] == nil {
+		if c.pending.findCall(h.callID) == nil {
 			c.backlog.recordReply(header{callID: h.callID})
 		}
-		return c.pending[h.callID] != nil
+		return c.pending.findCall(h.callID) != nil
 	})
-	c.established, c.backlog.unansweredCount, c.backlog.calmDelay = true, len(c.pending), dialDuration
+	c.established, c.backlog.unansweredCount, c.backlog.calmDelay = true, c.pending.count, dialDuration
 	close(c.ready)
 }
 
 // allocateCallID skips ids that are still pending after a wrap-around.
 func (c *clientConn) allocateCallID() uint32 {
-	for c.lastCallID++; c.pending[c.lastCallID] != nil; {
+	for c.lastCallID++; c.pending.findCall(c.lastCallID) != nil; {
 		c.lastCallID++
 	}
 	return c.lastCallID
@@ -105,10 +108,10 @@ func (c *clientConn) allocateCallID() uint32 {
 // enqueueCallLocked gives the call lastCallID. It reports false if the queue is full.
 func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply func([]byte, error)) bool {
 	request.callID = c.allocateCallID()
-	if len(c.pending) >= maxPendingCalls || !c.writer.enqueueFrame(request, payload) {
+	if c.pending.count >= maxPendingCalls || !c.writer.enqueueFrame(request, payload) {
 		return false
 	}
-	c.pending[request.callID] = onReply
+	c.pending.addCall(request.callID, onReply)
 	c.backlog.unansweredCount++
 	return true
 }
@@ -116,17 +119,14 @@ func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply f
 func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), established bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	onReply = c.pending[callID]
-	delete(c.pending, callID)
-	return onReply, c.established
+	return c.pending.removeCall(callID), c.established
 }
 
 // removeAnsweredCall returns nil if the call was canceled.
 func (c *clientConn) removeAnsweredCall(reply header) (onReply func([]byte, error)) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	onReply = c.pending[reply.callID]
-	delete(c.pending, reply.callID)
+	onReply = c.pending.removeCall(reply.callID)
 	c.backlog.unansweredCount--
 	c.backlog.recordReply(reply)
 	return onReply
@@ -156,7 +156,7 @@ func (c *clientConn) finishBatch() (needsEnd bool) {
 	defer c.client.mutex.Unlock()
 	c.client.readCount++
 	c.admitTurnsLocked()
-	return len(c.pending) > 0 || c.isWatched
+	return c.pending.count > 0 || c.isWatched
 }
 
 // failConnection ends the connection. The first failure is the one reported.
@@ -185,12 +185,11 @@ func (c *clientConn) newTransportError(sent bool) error {
 func (c *clientConn) failPendingCalls() {
 	c.client.mutex.Lock()
 	pending, lastCallID, err := c.pending, c.lastCallID, c.newTransportError(c.established && !c.hasExecutedNothing)
-	c.pending = nil
+	c.pending = pendingCalls{}
 	c.admitTurnsLocked()
 	c.client.mutex.Unlock()
-	byDescendingAge := func(a, b uint32) int { return cmp.Compare(lastCallID-b, lastCallID-a) }
-	for _, callID := range slices.SortedFunc(maps.Keys(pending), byDescendingAge) {
-		pending[callID](nil, err)
+	for _, callID := range pending.listCallIDs(lastCallID) {
+		pending.findCall(callID)(nil, err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
@@ -97,6 +98,9 @@ func (c *serverConn) readRequests(conn net.Conn) error {
 	if space := c.server.spillSpace; space != nil {
 		c.reader.upload = &slowUpload{conn: c, spill: spillQueue{space: space}}
 		defer c.reader.upload.spill.releaseFile()
+	}
+	if prefetcher, ok := conn.(transport.Prefetcher); ok {
+		prefetcher.AppendHotSpans([]prefetch.Span{prefetch.GetObjectSpan(c)})
 	}
 	return c.reader.readFrames(conn)
 }

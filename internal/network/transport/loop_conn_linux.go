@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 )
 
@@ -34,6 +35,8 @@ type loopConn struct {
 	// onReadable is nil outside WatchReadable, and once it has returned watchErr. Both require readMutex.
 	onReadable func(LoopWorker) error
 	watchErr   error
+
+	hotMemory [MaxHotSpanCount]atomic.Uintptr
 
 	loop                        *eventLoop
 	readSide, writeSide         blockingSide
@@ -96,6 +99,12 @@ func moveToEventLoop(conn *tcpConn) net.Conn {
 	return moved
 }
 
+// AppendHotSpans implements Prefetcher.
+func (c *loopConn) AppendHotSpans(spans []prefetch.Span) []prefetch.Span {
+	prefetch.SetList(c.hotMemory[:], spans)
+	return append(spans, prefetch.GetObjectSpan(c))
+}
+
 // checkUsable requires the mutex of side.
 func (c *loopConn) checkUsable(side *blockingSide) error {
 	if c.isClosed.Load() {
@@ -151,6 +160,7 @@ func (c *loopConn) WatchReadable(onReadable func(LoopWorker) error) error {
 
 // runCallback reports whether the connection is still watched.
 func (c *loopConn) runCallback(worker LoopWorker) (isOpen bool) {
+	prefetch.LoadList(c.hotMemory[:])
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	if c.onReadable == nil || c.isClosed.Load() {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
@@ -104,6 +105,11 @@ func (l *eventLoop) setConnection(descriptor uintptr, conn *loopConn) {
 // The methods of eventLoop below require its mutex, except runWatchdog and runCallbackAlone.
 
 func (l *eventLoop) dispatchEvents(buffer *eventBuffer, now time.Duration) {
+	for _, event := range buffer.events[:buffer.count] {
+		if int(event.Fd) < len(l.conns) {
+			prefetch.LoadObject(l.conns[event.Fd])
+		}
+	}
 	for _, event := range buffer.events[:buffer.count] {
 		if int(event.Fd) >= len(l.conns) || l.conns[event.Fd] == nil || l.conns[event.Fd].tag != event.Pad {
 			continue

@@ -4,6 +4,8 @@ package transport
 import (
 	"context"
 	"net"
+
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 )
 
 // Network opens connections.
@@ -22,6 +24,16 @@ type NonBlockingReader interface {
 	// TryRead reads the bytes that have arrived, if any. A short read may hide
 	// the end of the stream until the next TryRead, unless it returns 0 bytes.
 	TryRead(buffer []byte) (int, error)
+}
+
+// MaxHotSpanCount is enough for the result of AppendHotSpans.
+const MaxHotSpanCount = 12
+
+// Prefetcher is a connection that knows the memory that a small read and write need. With thousands
+// of connections, no cache has that.
+type Prefetcher interface {
+	// AppendHotSpans follows any handshake. An event loop then prefetches the result before each callback.
+	AppendHotSpans(userSpans []prefetch.Span) []prefetch.Span
 }
 
 // LoopWorker is a goroutine that other connections wait for. After a short read, it calls

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 )
 
 const (
@@ -100,6 +102,11 @@ func newTCPConn(conn *net.TCPConn, timeout time.Duration, limitsUnsentBytes bool
 		limitUnsentBytes(c.descriptor)
 	}
 	return c, nil
+}
+
+// AppendHotSpans implements Prefetcher.
+func (c *tcpConn) AppendHotSpans(spans []prefetch.Span) []prefetch.Span {
+	return append(spans, prefetch.GetObjectSpan(c))
 }
 
 // Close implements net.Conn.

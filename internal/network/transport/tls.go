@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 )
 
@@ -79,9 +80,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 type tlsConn struct {
 	net.Conn // the base connection
 	session  *tls.Conn
-	// The handshake sets these two.
-	inputMemory, outputMemory sessionMemory
-	records                   recordConn
+	records  recordConn
 	// ensureHandshake runs runHandshake once.
 	ensureHandshake func() error
 }
@@ -115,6 +114,16 @@ func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tl
 
 func (c *tlsConn) ConnectionState() tls.ConnectionState { return c.session.ConnectionState() }
 
+// AppendHotSpans implements Prefetcher.
+func (c *tlsConn) AppendHotSpans(spans []prefetch.Span) []prefetch.Span {
+	spans = append(spans, prefetch.GetObjectSpan(c), prefetch.GetObjectSpan(c.session))
+	spans = slices.Concat(spans, findSessionSpans(c.session, "in"), findSessionSpans(c.session, "out"))
+	if base, ok := c.Conn.(Prefetcher); ok {
+		return base.AppendHotSpans(spans)
+	}
+	return spans
+}
+
 // runHandshake computes on a goroutine of its own. The connection's would keep a stack of
 // 32 or 64 KiB, and in a cold start thousands of those bring on garbage collections.
 func (c *tlsConn) runHandshake() error {
@@ -126,7 +135,6 @@ func (c *tlsConn) runHandshake() error {
 		// A plaintext peer would take a silent close for a dead process.
 		_, _ = io.WriteString(c.Conn, "TLS is required\n")
 	}
-	c.inputMemory, c.outputMemory = findSessionMemory(c.session, "in"), findSessionMemory(c.session, "out")
 	c.records.isEstablished.Store(err == nil)
 	return err
 }
@@ -164,7 +172,6 @@ func (c *tlsConn) TryWrite(data []byte) (byteCount int, done bool) {
 	if !ok || !c.records.isEstablished.Load() {
 		return 0, false
 	}
-	c.outputMemory.prefetchLines()
 	byteCount, err := c.sealRecords(data)
 	return byteCount, err == nil && c.records.tryFlush(base) && byteCount == len(data)
 }

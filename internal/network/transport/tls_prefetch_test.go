@@ -23,16 +23,16 @@ func TestSessionMemoryHasTheKeysOfBothDirections(t *testing.T) {
 	defer dialed.Close()
 	defer accepted.Close()
 	client := tls.Client(dialed, &tls.Config{InsecureSkipVerify: true})
-	require.Nil(t, findSessionMemory(client, "in")[1], "there is no cipher before the handshake")
+	require.Empty(t, findSessionSpans(client, "in"), "there is no cipher before the handshake")
 	go func() {
 		config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}}, SessionTicketsDisabled: true}
 		_ = tls.Server(accepted, config).Handshake() // The client reports a failure.
 	}()
 	require.NoError(t, client.Handshake())
 
-	input, output := findSessionMemory(client, "in"), findSessionMemory(client, "out")
-	require.NotEmpty(t, input[2])
-	require.NotEmpty(t, output[2])
-	require.NotSame(t, &input[2][0], &output[2][0])
-	require.Nil(t, findSessionMemory(client, "absent")[1])
+	input, output := findSessionSpans(client, "in"), findSessionSpans(client, "out")
+	require.Len(t, input, 2)
+	require.Len(t, output, 2)
+	require.NotEqual(t, input[1], output[1])
+	require.Empty(t, findSessionSpans(client, "absent"))
 }

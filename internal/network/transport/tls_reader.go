@@ -3,7 +3,12 @@ package transport
 import (
 	"errors"
 	"syscall"
+
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 )
+
+// usualRecordBytes covers the record of a get or a small write.
+const usualRecordBytes = 192
 
 // errWouldBlock is a temporary net.Error, after which crypto/tls resumes a partial record.
 var errWouldBlock error = syscall.EAGAIN
@@ -22,7 +27,6 @@ func (c nonBlockingTLSConn) WatchReadable(onReadable func(LoopWorker) error) err
 
 // TryRead implements NonBlockingReader.
 func (c nonBlockingTLSConn) TryRead(buffer []byte) (totalBytes int, err error) {
-	c.inputMemory.prefetchLines()
 	c.records.isDrained = false
 	for totalBytes < len(buffer) && err == nil {
 		// A result of 0 bytes needs proof from the socket that the stream has not ended.
@@ -52,6 +56,7 @@ func (r *recordConn) Read(buffer []byte) (int, error) {
 	if r.maySkipRead && r.isDrained {
 		return 0, errWouldBlock
 	}
+	prefetch.GetSliceSpan(buffer[:min(len(buffer), usualRecordBytes)]).Load()
 	byteCount, err := r.nonBlocking.TryRead(buffer)
 	r.isDrained = byteCount < len(buffer)
 	if byteCount == 0 && err == nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -122,6 +123,15 @@ func (t *Table) AddEntry(entry Entry) {
 		bucket.resultSpans[resultKey{entry.group, entry.members}] = [2]int{len(bucket.results), len(bucket.results) + len(entry.result)}
 		bucket.results = append(bucket.results, entry.result...)
 	}
+}
+
+// AppendHotSpans appends the memory that the lookup of a new id needs.
+func (t *Table) AppendHotSpans(spans []prefetch.Span) []prefetch.Span {
+	if len(t.buckets) == 0 {
+		return spans
+	}
+	last := t.buckets[len(t.buckets)-1:]
+	return append(spans, prefetch.GetSliceSpan(last), prefetch.GetObjectSpan(last[0]))
 }
 
 // findBucket searches from the end, where nearly every id belongs.

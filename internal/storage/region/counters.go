@@ -113,8 +113,12 @@ func (r *Region) GetReport() *pb.RegionReport {
 	}
 }
 
-func (r *Region) countRead(key []byte, stats merge.Stats) {
-	r.keySample.offerKey(r.counters.readCount.Add(1), key)
+func (r *Region) countRead(set *sourceSet, key []byte, stats merge.Stats) {
+	readCount := r.counters.readCount.Add(1)
+	r.keySample.offerKey(readCount, key)
+	if readCount%hotMemoryInterval == 0 {
+		r.listReadMemory(set)
+	}
 	r.counters.mergedSourceCount.Add(uint64(stats.SourceCount))
 	if cost := compaction.EstimateAvoidableCost(stats.SourceCount, stats.SkippedCount); cost > 0 {
 		r.counters.skippedEntryCount.Add(uint64(stats.SkippedCount))

@@ -49,6 +49,7 @@ type Region struct {
 	// submitterCount the calls of submitWrites that hold the mutex or wait for it.
 	durableRecordCount, submitterCount atomic.Int32
 
+	hotMemory hotMemory
 	readState
 	expiry    expiryAdvancer
 	counters  regionCounters

@@ -156,7 +156,7 @@ func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch,
 
 func (v *View) finishRead(scratch *readScratch, key []byte, err error) {
 	if err == nil {
-		v.region.countRead(key, scratch.reader.Stats)
+		v.region.countRead(v.sources, key, scratch.reader.Stats)
 	}
 	if v.Trace != nil {
 		v.Trace.Sources = v.sources.describeOutcomes(scratch.query.Outcomes)

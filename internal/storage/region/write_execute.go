@@ -75,6 +75,9 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		built.result = unloggedResult
 	}
 	writeCount := r.counters.writeCount.Add(1)
+	if writeCount%hotMemoryInterval == 0 {
+		r.listWriteMemory(set)
+	}
 	if executed.mutation != nil {
 		r.keySample.offerKey(writeCount, executed.key)
 	}
