@@ -30,3 +30,30 @@ Every client drops its connection to a fenced server, and dialed it again with i
 ## The question for real machines
 
 One machine cannot answer two things. Its generators hold 1,000 clients each on the servers' own cores, so the clients' polls and probes after a crash saturate them (500 to 650 ms, against 42 with 200 clients). And it has no network delay. So: **with separate machines and a round trip of milliseconds, what do a crash, a silent machine, a rack, a return and a restart cost above the calm longest read, and where does that time go?** A server has 12 peers, and a rack should be a sixth of the cluster, so the smallest cluster has 18 servers in six racks.
+
+## Eighteen machines
+
+Eighteen servers and twelve generators had four cores each, and three coordinators two. They carried 99,000 operations a second from 4,000 TLS clients, on 91 million rows, with a least round trip of 2 ms. The runs of 190 s followed each other on the same machines: ac81d099, 0.5.0, and ac81d099 again. Each used its own client. No request failed and no reply was wrong. The rack was three paused servers.
+
+| Longest get, ms | ac81d099 | 0.5.0 | ac81d099 again |
+| --- | --- | --- | --- |
+| In the median second | 64 | 96 | 123 |
+| A crash | 315, one second after an eviction | 166 | 122 |
+| Its return, 10 s | 89 | 444, during an eviction | 173 |
+| A silent machine | 188 | 1,991* | 165 |
+| Its return, 10 s | 643, while a server lost 48% | 120 | 160 |
+| A rack | 342 | 1,319* | 6,160* |
+| Its return, 15 s | 121 | 322 | 4,522* |
+| A clean restart and the return, 10 s | 255, with two evictions | 643 | 6,357* |
+| Most regions on a server in the restarts, mean 133 | 194 | 189 | 193 |
+| Evictions; fences of servers without a fault as silent | 4; 1 | 4; 0 | 4; 1 |
+
+\* The hypervisor withheld 55 to 80% of one generator's machine in those seconds.
+
+**These runs trace causes, and do not rank the versions.** The stall of 1 to 2 s at a return did not occur with 0.5.0 either, so the gain above is shown only on one machine. Each machine's processor times were sampled four times a second, which gave three causes.
+
+1. **Withheld time.** Nearly every second with a get over 200 ms and no fault had a machine that lost over 40% of its time, for 5 to 70 s. Which machines these were changed from minute to minute, and half were generators. One such generator decides the longest read of the whole run. Echoes had the reads' p99 throughout (33.3 and 33.8 ms in the first run). A larger run must report each generator's withheld time, and replace the worst machines first.
+2. **The generators' collections.** Each generator collected once, when its heap reached 1.8 GB. That took 214 to 430 ms on the healthy machines, of which requests assisted for 450 to 890 ms of CPU time, because a collection at the memory limit has no room to run concurrently. In the first run, nine seconds between 149 and 164 had gets of 215 to 502 ms; the third run's collections, which were logged, fell between 151 and 174. A remote generator now collects at 65% of its limit, as servers do. That has not run on real machines.
+3. **The clients' herd.** After the crash a generator used three to four times its usual CPU time for 200 ms, for blocking retries and their page faults, polls and probes, and the key shares of dials to the dead process. It holds 333 clients. The two sampled servers used at most twice their usual time, and the routes were committed 31 ms after the start of the recovery.
+
+**A false failover** followed a takeover in the first run: that successor was silent for about 100 ms, with no withheld time and with retransmissions. It cost 840 ms, and was not traced further. `check-stop` did not wait: the first run's restarts took 1.7 and 5.7 s in all.

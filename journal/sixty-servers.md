@@ -45,7 +45,7 @@ Both stalls of over 4 s coincide with one server that held about 300 regions, wh
 
 Reads exceeded 0.9 s in 18 periods, and in all but the rack's, regions were returning to a preferred owner. Six such periods came after the finalization: after the crash, the silent machine, two of the 11 restarts, and two ends of an eviction. Each began 1 to 3 s into the return, lasted 2 to 4 s, and had a longest read of 1.0 to 2.2 s. In those seconds the get p99 stayed under 100 ms, so under 1% of the requests stalled.
 
-The longest echoes of those periods took 0.8 to 1.7 s, so the wait precedes the database work. The receiving machines were 61 to 76% busy, with 4 to 11% withheld. Three of the six had no new process. The cause was not traced. [Returns also cause the slow reads](rolling-restart.md#results) of a restart on one machine, which take at most 53 ms.
+The longest echoes of those periods took 0.8 to 1.7 s, so the wait precedes the database work. The receiving machines were 61 to 76% busy, with 4 to 11% withheld. Three of the six had no new process. The cause was not traced then; [the clients' TLS handshakes](returning-servers.md) reproduce it. [Returns also cause the slow reads](rolling-restart.md#results) of a restart on one machine, which take at most 53 ms.
 
 ### Evictions of slow machines
 

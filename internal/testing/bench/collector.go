@@ -6,9 +6,11 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 )
 
@@ -19,7 +21,8 @@ const (
 	minLocalMemoryBytes  = 256 << 20
 	minRemoteMemoryBytes = 2 << 30
 	// populatedBytes exceeds what a generator's clients allocate in a cold start.
-	populatedBytes = 192 << 20
+	populatedBytes     = 192 << 20
+	heapSampleInterval = time.Second
 )
 
 // prepareHeap spares a generator the costs that its clients would not have as separate processes:
@@ -34,10 +37,23 @@ func prepareHeap(ctx context.Context, isRemote bool) {
 	}
 	processors.UseHugePages(ctx, 2*int(minBytes))
 	collectOnGrowthOnly(minBytes)
+	if isRemote {
+		go collectAheadOfLimit(ctx)
+	}
 	// A hypervisor takes milliseconds to supply a huge page. The trial reuses this garbage.
 	garbage := make([]byte, min(populatedBytes, minBytes))
 	for index := 0; index < len(garbage); index += os.Getpagesize() {
 		garbage[index] = 1
+	}
+}
+
+// collectAheadOfLimit starts each collection while the heap can still grow. One that the runtime starts at
+// the memory limit makes every request assist it, for 200 to 400 ms. See journal/returning-servers.md.
+func collectAheadOfLimit(ctx context.Context) {
+	for clock.Sleep(ctx, heapSampleInterval) {
+		if processors.IsCollectionDue() {
+			runtime.GC()
+		}
 	}
 }
 
