@@ -58,12 +58,23 @@ type Status struct {
 	Events       []Event             `json:"events"`
 	// BusiestClients has up to five clients, the busiest first.
 	BusiestClients []Usage `json:"busiest_clients"`
+	// HotKeys has up to five rows, the busiest first.
+	HotKeys []HotKey `json:"hot_keys"`
 	// ClientLimits holds what SetClientLimit has set, by client name.
 	ClientLimits map[string]uint32  `json:"client_limits"`
 	Repair       RepairProgress     `json:"repair"`
 	Compaction   CompactionProgress `json:"compaction"`
 	// Consumers are the feeds with a ChangeOptions.Consumer, ordered by table and name.
 	Consumers []ConsumerStatus `json:"consumers"`
+}
+
+// HotKey is the busiest row of a region, if that has over about 100 requests a second.
+type HotKey struct {
+	Table  string `json:"table"`
+	Key    []byte `json:"key"`
+	Server string `json:"server"`
+	// RequestRate is in requests per second, estimated from a sample.
+	RequestRate float64 `json:"request_rate"`
 }
 
 // RepairProgress describes the repair of files. That of log segments takes seconds.
@@ -203,6 +214,10 @@ func decodeStatus(source *pb.ClusterStatus) Status {
 	maps.Copy(status.ClientLimits, source.GetSettings().GetClientLimits())
 	for _, usage := range source.GetBusiestClients() {
 		status.BusiestClients = append(status.BusiestClients, Usage{usage.Name, usage.OperationRate})
+	}
+	status.HotKeys = []HotKey{}
+	for _, hotKey := range source.GetHotKeys() {
+		status.HotKeys = append(status.HotKeys, HotKey{hotKey.Table, hotKey.Key, hotKey.Server, hotKey.RequestRate})
 	}
 	repair, compaction := source.GetRepair(), source.GetCompaction()
 	status.Repair = RepairProgress{repair.GetRemainingBytes(), repair.GetBytesPerSecond(), repair.GetDelayReason()}

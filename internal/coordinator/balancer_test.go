@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -171,6 +174,58 @@ func TestBalancerSpreadsHotRange(t *testing.T) {
 	})
 }
 
+// sendGets sends 10,000 gets a second for duration.
+func (f *fixture) sendGets(duration time.Duration, getKey func(number int) []byte) {
+	var keys [][]byte
+	for number := range 1000 {
+		keys = append(keys, getKey(number))
+	}
+	for range duration / (100 * time.Millisecond) {
+		_, err := f.table.MultiGet(f.t.Context(), keys, nil)
+		require.NoError(f.t, err)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestOneSplitSpreadsANewTableOverAllServers(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 12}, 1, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.sendGets(12*time.Second, formatKey)
+		require.Len(t, f.countRegionsByServer(), 12)
+		require.EqualValues(t, 1, f.getLeaderCounters().SplitCount.Load())
+		f.requireRows()
+	})
+}
+
+func TestRowThatSaturatesItsServerIsIsolatedAndNamed(t *testing.T) {
+	var saturatedName atomic.Value
+	reportSaturation := func(config *server.Config) {
+		name, startTime := config.Record.Name, time.Now()
+		config.GetCPUTime = func() time.Duration {
+			if saturatedName.Load() != name {
+				return 0
+			}
+			return time.Since(startTime) * time.Duration(processors.GetMaxCount())
+		}
+	}
+	runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: reportSaturation}, 32, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		hotKey, owner := formatKey(1), f.listRegions()[0].Server
+		saturatedName.Store(owner)
+		f.sendGets(14*time.Second, func(int) []byte { return hotKey })
+		require.Equal(t, 1, f.countRegionsByServer()[owner])
+		isolated := f.listRegions()[1]
+		require.Equal(t, []string{owner, string(hotKey), string(hotKey) + "\x00"}, []string{isolated.Server, string(isolated.Route.StartKey), string(isolated.Route.EndKey)})
+
+		status, err := f.client.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.Len(t, status.HotKeys, 1)
+		require.InEpsilon(t, 10_000, status.HotKeys[0].RequestRate, 0.2)
+		require.Equal(t, client.HotKey{Table: tableName, Key: hotKey, Server: owner, RequestRate: status.HotKeys[0].RequestRate}, status.HotKeys[0])
+		f.requireRows()
+	})
+}
+
 func TestBalancerIgnoresBurstThatHasEnded(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
@@ -192,7 +247,7 @@ func TestBalancerIgnoresBurstThatHasEnded(t *testing.T) {
 	})
 }
 
-func TestBalancerStopsSplittingAscendingKeys(t *testing.T) {
+func TestBalancerDoesNotSplitAscendingKeys(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 4}, 1, func(t *testing.T, f *fixture) {
 		for batchIndex := range 200 {
 			var keys [][]byte
@@ -203,7 +258,7 @@ func TestBalancerStopsSplittingAscendingKeys(t *testing.T) {
 			require.NoError(t, err)
 			time.Sleep(250 * time.Millisecond)
 		}
-		require.EqualValues(t, 1, f.getLeaderCounters().SplitCount.Load())
+		require.Zero(t, f.getLeaderCounters().SplitCount.Load())
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -98,25 +97,4 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 		}
 	}
 	return moves.Wait()
-}
-
-// chargeDisplacedRegions counts each displaced region for its preferred owner instead of its
-// owner, so that no region moves in place of a server that is expected back. It returns their ids.
-func (b *balancer) chargeDisplacedRegions(planner *planning.Planner) map[uint64]bool {
-	isDisplaced := map[uint64]bool{}
-	addRegions := func(serverID uint64, regionCount int) {
-		if candidate := planner.Candidates[serverID]; candidate != nil {
-			candidate.AddRegions(regionCount, 0)
-		}
-	}
-	b.tracker.viewCluster(func(c clusterView) {
-		for _, server := range c.Servers {
-			for _, region := range c.listDisplacedRegions(server) {
-				isDisplaced[region.Route.RegionId] = true
-				addRegions(region.Route.ServerId, -1)
-				addRegions(server.Id, 1)
-			}
-		}
-	})
-	return isDisplaced
 }

@@ -75,7 +75,7 @@ func (h *healthMonitor) decideActions(suspects []uint64) (decisions []serverheal
 	h.tracker.viewCluster(func(c clusterView) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		now, isRepairing := time.Now(), false
+		now := time.Now()
 		servers, current := []*serverhealth.Evidence{}, map[uint64]*serverhealth.Evidence{}
 		for _, server := range h.tracker.directory.ListServers() {
 			e := h.evidence[server.Id]
@@ -94,33 +94,10 @@ func (h *healthMonitor) decideActions(suspects []uint64) (decisions []serverheal
 			}
 			e.Silence = e.Silence.Observe(cause, now)
 			servers, current[server.Id] = append(servers, e), e
-			isRepairing = isRepairing || h.lacksCopies(c, server)
 		}
-		h.evidence, decisions = current, serverhealth.Decide(servers, isRepairing, now)
+		h.evidence, decisions = current, serverhealth.Decide(servers, now)
 	})
 	return decisions
-}
-
-// lacksCopies reports whether a file that server holds or owns needs repair.
-func (h *healthMonitor) lacksCopies(c clusterView, server *pb.Server) bool {
-	if !server.Live {
-		return len(c.regionsByHolder[server.Id])+len(c.partsByHolder[server.Id]) > 0
-	}
-	sample := h.sampler.latestSamples.Get(server.Incarnation)
-	return sample != nil && sample.underReplicatedFileCount > 0
-}
-
-// refreshRepairSamples refetches the samples with under-replicated files, until one still has some.
-// A stale one would prevent a demotion, which then needs another comparison.
-func (h *healthMonitor) refreshRepairSamples() {
-	for _, server := range h.tracker.directory.ListServers() {
-		if sample := h.sampler.latestSamples.Get(server.Incarnation); !server.Live || sample == nil || sample.underReplicatedFileCount == 0 {
-			continue
-		}
-		if sample, err := h.sampler.fetchSample(h.tasks.ctx, server.Incarnation); err != nil || sample.underReplicatedFileCount > 0 {
-			return
-		}
-	}
 }
 
 func (h *healthMonitor) startAction(decision serverhealth.Decision) {

@@ -28,9 +28,10 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 	suspects, _ := m.monitor.GetSuspects()
 	suspects = slices.Concat(suspects, silentIncarnations)
 	var servers []*pb.Server
+	var regionCount int
 	var candidates []*planning.Candidate
 	m.tracker.viewCluster(func(c clusterView) {
-		servers = m.tracker.directory.ListServers()
+		servers, regionCount = m.tracker.directory.ListServers(), len(c.Regions)
 		for _, server := range servers {
 			if server.Live && !slices.Contains(suspects, server.Incarnation) {
 				candidates = append(candidates, &planning.Candidate{Server: server, Load: planning.Load{RegionCount: len(c.regionsByOwner[server.Incarnation])}})
@@ -54,10 +55,9 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 		}
 		if sample := m.sampler.latestSamples.Get(candidate.Incarnation); sample != nil {
 			candidate.AddRegions(0, sample.requestRate)
-			candidate.RateChange = sample.rateChange
 		}
 	}
-	return planning.NewPlanner(servers, candidates)
+	return planning.NewPlanner(servers, candidates, regionCount)
 }
 
 // newCreationPlanner is newPlanner for the regions of a new table. If no server is

@@ -20,9 +20,6 @@ const (
 	reportTimeout     = time.Second
 	// rateTimeConstant is the time constant of the smoothed request rates.
 	rateTimeConstant = 10 * time.Second
-	// scannedRowsPerRequest is the number of scanned rows that cost about as
-	// much as one single-row request.
-	scannedRowsPerRequest = 100
 	// maxConcurrentCallCount bounds one operation's calls to all servers.
 	maxConcurrentCallCount = 256
 )
@@ -35,19 +32,18 @@ type serverSample struct {
 	time    time.Time
 	// revision is the mirror's revision before the report was requested.
 	revision int64
-	// requestRate is the load that the balancer evens out: operationRate plus
-	// the cost of scanned rows.
+	// requestRate is the cost of its regions' requests in their latest windows, in gets a second.
 	requestRate float64
 	// operationRate counts gets, scan pages and row writes per second.
 	operationRate float64
 	traffic       trafficWindow
 	// repairRate is in bytes per second, smoothed over about minReportInterval.
 	repairRate float64
-	// rateChange is the rate since the previous report minus the smoothed requestRate.
-	rateChange float64
+	saturation saturationWindow
+	// hotKeyRegionIDs lists the regions whose report has a hottest key.
+	hotKeyRegionIDs []uint64
 	// closedRegions holds, by id, the assigned regions that were not open.
-	closedRegions            map[uint64]closedRegion
-	underReplicatedFileCount uint64
+	closedRegions map[uint64]closedRegion
 }
 
 // closedRegion has been closed at epoch in every report since firstTime.
@@ -58,7 +54,9 @@ type closedRegion struct {
 
 type regionSample struct {
 	*pb.RegionReport
-	requestRate, operationRate, scannedRowRate float64
+	// These are smoothed.
+	operationRate, scannedRowRate float64
+	load                          regionLoad
 	// firstSeen is the time of the first report at this epoch.
 	firstSeen time.Time
 }
@@ -68,35 +66,37 @@ type regionSample struct {
 func buildSample(report *pb.ServerReport, owned []metastore.Region, previous *serverSample, now time.Time) *serverSample {
 	sample := &serverSample{report: report, regions: make(map[uint64]regionSample, len(report.Regions)), closedRegions: map[uint64]closedRegion{}, time: now}
 	if previous != nil {
-		sample.traffic, sample.repairRate = previous.traffic, previous.repairRate
+		sample.traffic, sample.repairRate, sample.saturation = previous.traffic, previous.repairRate, previous.saturation
 		if elapsed := now.Sub(previous.time).Seconds(); elapsed > 0 {
 			rate := max(0, float64(report.Repair.GetCopiedBytes())-float64(previous.report.Repair.GetCopiedBytes())) / elapsed
 			sample.repairRate += min(1, elapsed/minReportInterval.Seconds()) * (rate - previous.repairRate)
 		}
 	}
-	sample.traffic = sample.traffic.advanceWindow(report.Latencies, now)
+	sample.traffic, sample.saturation = sample.traffic.advanceWindow(report.Latencies, now), sample.saturation.advanceWindow(report.Saturation)
 	for _, region := range report.Regions {
 		current := regionSample{RegionReport: region, firstSeen: now}
 		if last := previous.getRegion(region.RegionId, region.Epoch); last.RegionReport != nil {
 			current = last
 			current.RegionReport = region
-			if elapsed := now.Sub(previous.time).Seconds(); elapsed > 0 {
-				rate := max(0, countRequests(region)-countRequests(last.RegionReport)) / elapsed
+			if elapsed := now.Sub(previous.time); elapsed > 0 {
 				// The plain average applies until the history spans the time constant.
-				weight := max(1-math.Exp(-elapsed/rateTimeConstant.Seconds()), elapsed/now.Sub(last.firstSeen).Seconds())
-				current.requestRate += weight * (rate - last.requestRate)
-				sample.rateChange += rate - current.requestRate
-				scannedRowRate := max(0, float64(region.ScannedRowCount)-float64(last.ScannedRowCount)) / elapsed
-				current.scannedRowRate += weight * (scannedRowRate - last.scannedRowRate)
-				current.operationRate = max(0, current.requestRate-current.scannedRowRate/scannedRowsPerRequest)
+				weight := max(1-math.Exp(-elapsed.Seconds()/rateTimeConstant.Seconds()), elapsed.Seconds()/now.Sub(last.firstSeen).Seconds())
+				current.operationRate += weight * (getCountRate(last.ReadCount+last.WriteCount, region.ReadCount+region.WriteCount, elapsed) - last.operationRate)
+				current.scannedRowRate += weight * (getCountRate(last.ScannedRowCount, region.ScannedRowCount, elapsed) - last.scannedRowRate)
 			}
 		}
+		current.load = current.load.advanceWindow(region, now)
+		if len(region.KeyDistribution.GetHottestKey()) > 0 {
+			sample.hotKeyRegionIDs = append(sample.hotKeyRegionIDs, region.RegionId)
+		}
 		sample.regions[region.RegionId] = current
-		sample.requestRate += current.requestRate
 		sample.operationRate += current.operationRate
-		sample.underReplicatedFileCount += region.UnderReplicatedFileCount
 	}
 	report.Regions = nil
+	sample.limitScanTimes()
+	for _, region := range sample.regions {
+		sample.requestRate += region.load.getRate()
+	}
 	for _, region := range owned {
 		if sample.getRegion(region.Route.RegionId, region.Route.Epoch).RegionReport == nil {
 			closed := closedRegion{region.Route.Epoch, now}
@@ -107,10 +107,6 @@ func buildSample(report *pb.ServerReport, owned []metastore.Region, previous *se
 		}
 	}
 	return sample
-}
-
-func countRequests(report *pb.RegionReport) float64 {
-	return float64(report.ReadCount+report.WriteCount) + float64(report.ScannedRowCount)/scannedRowsPerRequest
 }
 
 // getRegion returns the zero value unless the region was open at epoch. The
@@ -188,7 +184,7 @@ func (s *sampler) collectSamples(ctx context.Context, maxAge time.Duration) map[
 func (s *sampler) listRatedRegions(incarnation uint64) (rated []planning.RatedRegion) {
 	sample := s.latestSamples.Get(incarnation)
 	for _, region := range s.tracker.listOwnedRegions(incarnation) {
-		rated = append(rated, planning.RatedRegion{Region: region, RequestRate: sample.getRegion(region.Route.RegionId, region.Route.Epoch).requestRate})
+		rated = append(rated, planning.RatedRegion{Region: region, RequestRate: sample.getRegion(region.Route.RegionId, region.Route.Epoch).load.getRate()})
 	}
 	return rated
 }

@@ -37,12 +37,14 @@ const (
 	peerLatencyLifetime = 2 * time.Second
 
 	// A slow server is healthy again at a score of minReadmissionScore. A passed check adds
-	// readmissionCheckInterval, and a failed one subtracts failedCheckPenalty. Each further
-	// eviction doubles the required score.
+	// readmissionCheckInterval, and a failed one subtracts failedCheckPenalty.
 	minReadmissionScore      = 20 * time.Second
 	readmissionCheckInterval = 2 * time.Second
 	failedCheckPenalty       = 4 * readmissionCheckInterval
-	maxScoreDoublingCount    = 6
+	// An eviction of the same process within relapseWindow of its return needs relapseFactor times the score.
+	relapseWindow       = 24 * time.Hour
+	relapseFactor       = 8
+	maxReadmissionScore = 3 * time.Hour
 )
 
 // speedMonitor finds the servers that are slower than their peers, and admits the demoted
@@ -56,8 +58,8 @@ type speedMonitor struct {
 
 	comparisonSlots *semaphore.Weighted
 	peerLatencies   syncutil.ExpiringMap[*latencyMetric, time.Duration]
-	// readmissionCounts is keyed by server id.
-	readmissionCounts syncutil.Map[uint64, int]
+	// lastScores holds the score of the last readmission, by process id.
+	lastScores syncutil.ExpiringMap[uint64, time.Duration]
 }
 
 // monitorSpeed probes a live incarnation until its fence.
@@ -100,7 +102,6 @@ func (m *speedMonitor) monitorLatency(ctx context.Context, server *pb.Server) {
 func (m *speedMonitor) recordHighLatency(server *pb.Server, cause string) {
 	m.health.updateEvidence(server, func(e *serverhealth.Evidence) { e.HighLatency = e.HighLatency.Observe(cause, time.Now()) })
 	if cause != "" {
-		m.health.refreshRepairSamples()
 		m.health.changed.NotifyAll()
 	}
 }
@@ -203,25 +204,28 @@ func (m *speedMonitor) probeServer(ctx context.Context, server *pb.Server, reque
 	return time.Since(start), response, err
 }
 
-// runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends.
+// runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends. The server has the
+// processor load of its peers during each check, because a machine that lacks cycles is fast while it is idle.
 func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Server) error {
-	requiredScore := minReadmissionScore << min(m.readmissionCounts.Get(server.Id), maxScoreDoublingCount)
+	requiredScore := min(max(relapseFactor*m.lastScores.Get(server.ProcessId), minReadmissionScore), maxReadmissionScore)
+	var peerCoreCount float64
+	checkHealth := func(metric *latencyMetric) bool {
+		_, _, loadErr := m.probeServer(ctx, server, &pb.ProbeServerRequest{LoadCoreCount: peerCoreCount, LoadMilliseconds: uint32(roundDuration.Milliseconds())})
+		own, peers, err := m.runRound(ctx, server, metric)
+		peerCoreCount = peers.coreCount
+		return loadErr == nil && err == nil && own.latency <= metric.getThreshold(peers.latency, healthyFactor)
+	}
 	for score := time.Duration(0); score < requiredScore; {
 		if !clock.WaitForTick(ctx, readmissionCheckInterval) || !m.isDemoted(server) {
 			return nil
 		}
-		if m.checkHealth(ctx, server, slowResponses) && m.checkHealth(ctx, server, slowSyncs) {
+		if checkHealth(slowSyncs) && checkHealth(slowResponses) {
 			score += readmissionCheckInterval
 		} else {
 			score = max(0, score-failedCheckPenalty)
 		}
 	}
-	m.readmissionCounts.Set(server.Id, m.readmissionCounts.Get(server.Id)+1)
+	m.lastScores.Set(server.ProcessId, requiredScore, relapseWindow)
 	m.events.recordEvent("healthy", server.Name, "%s is no longer slow", server.Name)
 	return m.health.setDemotionCause(ctx, server, "")
-}
-
-func (m *speedMonitor) checkHealth(ctx context.Context, server *pb.Server, metric *latencyMetric) bool {
-	own, peers, err := m.runRound(ctx, server, metric)
-	return err == nil && own.latency <= metric.getThreshold(peers.latency, healthyFactor)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -211,18 +212,60 @@ func TestReplicasAvoidARelayedPeer(t *testing.T) {
 	})
 }
 
-func TestSlowServerIsNotEvictedWhileFilesLackCopies(t *testing.T) {
+func TestSlowServerGivesUpItsRegionsWhileItHasTheLastCopies(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 7}, 14, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
 		holders := f.listFileHolders(f.listRegions()[0])
 		f.KillServer(holders[0])
 		f.KillServer(holders[1])
+		time.Sleep(time.Second)
 		defer f.injectLatency(latencyFaults["slow disk"], holders[2])()
-		for slices.Contains(f.listFileHolders(f.listRegions()[0]), holders[0]) {
-			require.Empty(t, f.listSlowServers())
-			time.Sleep(time.Second)
-		}
-		f.waitUntil("it is evicted after the repair", func() bool { return slices.Equal(f.listSlowServers(), holders[2:]) })
+		time.Sleep(10 * time.Second)
+		require.Equal(t, holders[2:], f.listSlowServers())
+		require.Zero(t, f.countRegionsByServer()[holders[2]])
 		f.requireRows()
+
+		f.waitUntil("the files are repaired", func() bool {
+			return !slices.ContainsFunc(f.listFileHolders(f.listRegions()[0]), func(name string) bool { return slices.Contains(holders, name) })
+		})
+		f.KillServer(holders[2])
+		f.requireRows()
+	})
+}
+
+func TestServerThatIsSlowOnlyUnderLoadStaysEvicted(t *testing.T) {
+	var cluster atomic.Pointer[fixture]
+	var isShortOfCycles atomic.Bool
+	coordinators := []string{"coordinator-1", "coordinator-2", "coordinator-3"}
+	configureLoad := func(config *server.Config) {
+		startTime := time.Now()
+		config.GetCPUTime = func() time.Duration { return time.Since(startTime) / 4 }
+		config.GenerateLoad = func(_ float64, duration time.Duration) {
+			if isShortOfCycles.Load() {
+				cluster.Load().DelayLinks(config.Record.Name, coordinators, 15*time.Millisecond)
+				time.Sleep(duration)
+				cluster.Load().DelayLinks(config.Record.Name, coordinators, 0)
+			}
+		}
+	}
+	runCluster(t, memcluster.Options{ServerCount: 6, ConfigureServer: configureLoad}, 12, func(t *testing.T, f *fixture) {
+		cluster.Store(f)
+		evictServer := func() {
+			defer f.injectLatency(latencyFaults["slow disk"], "server-2")()
+			f.waitUntil("it is evicted", func() bool { return len(f.listSlowServers()) > 0 })
+		}
+		isShortOfCycles.Store(true)
+		evictServer()
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"server-2"}, f.listSlowServers())
+		isShortOfCycles.Store(false)
+		time.Sleep(25 * time.Second)
+		require.Empty(t, f.listSlowServers())
+
+		evictServer()
+		time.Sleep(150 * time.Second)
+		require.Equal(t, []string{"server-2"}, f.listSlowServers(), "a relapse")
+		time.Sleep(20 * time.Second)
+		require.Empty(t, f.listSlowServers())
 	})
 }

@@ -99,6 +99,7 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 		status.Settings, status.DamagedRegions, status.Compaction = c.Settings, c.listDamagedRegions(samples), describeCompactions(c, samples)
 		addUnavailableCounts(status, c, samples, r.transitions.inProgress.Clone(), files.missing, canWrite)
 		addServerStatus(status, c, samples, canWrite)
+		status.HotKeys = listHotKeys(c, samples)
 	})
 	if len(files.absentHolderIDs) > 0 {
 		blockers = append(blockers, r.tracker.newBlocker(files.absentHolderIDs, "files without a live copy await"))

@@ -102,13 +102,8 @@ func BenchmarkLargeCluster(b *testing.B) {
 	regions := planningtest.MakeRegions(servers, 130_000)
 	tracker, state := loadTracker(servers, regions)
 	owned := planningtest.SelectOwnedRegions(regions, 1)
-	var movable []*planning.MovableRegion
-	for _, region := range regions {
-		movable = append(movable, &planning.MovableRegion{RatedRegion: region})
-	}
 	dead := slices.Clone(servers)
 	dead[0] = &pb.Server{Id: 1}
-	joined := append(slices.Clone(servers), planningtest.MakeServers(1020)[1000:]...)
 	for _, step := range []struct {
 		name string
 		run  func()
@@ -120,14 +115,6 @@ func BenchmarkLargeCluster(b *testing.B) {
 			replaceRegions(tracker, state, planningtest.MakePlanner(dead, owned).PlanRecovery(owned, planning.RecoveryPlan{}).NewRegions...)
 		}},
 		{"file references", func() { clusterView{State: state, index: tracker.index}.listFiles(2) }},
-		{"balance when even", func() {
-			planner := planningtest.MakePlanner(servers, regions)
-			planner.PlanBalance(planner.Eligible, movable, planning.SplitLimits{WindowBytes: defaultSplitBytes, RegionBytes: defaultSplitBytes}, false)
-		}},
-		{"balance with 20 new servers", func() {
-			planner := planningtest.MakePlanner(joined, regions)
-			planner.PlanBalance(planner.Eligible, movable, planning.SplitLimits{WindowBytes: defaultSplitBytes, RegionBytes: defaultSplitBytes}, false)
-		}},
 	} {
 		b.Run(step.name, func(b *testing.B) {
 			for b.Loop() {

@@ -13,9 +13,15 @@ import (
 // relayCheckInterval is the time between checks for peers that are reached through relays.
 const relayCheckInterval = time.Second
 
+// maxLoadDuration bounds the load that one probe starts.
+const maxLoadDuration = time.Second
+
 // answerProbe reports the work that lets the leader tell a busy server from a slow one.
 func (s *Server) answerProbe(ctx context.Context, request *pb.ProbeServerRequest) (*pb.ProbeServerResponse, error) {
 	response := &pb.ProbeServerResponse{ProcessorCount: uint32(runtime.GOMAXPROCS(0))}
+	if request.LoadCoreCount > 0 && s.config.GenerateLoad != nil {
+		go s.config.GenerateLoad(request.LoadCoreCount, min(time.Duration(request.LoadMilliseconds)*time.Millisecond, maxLoadDuration))
+	}
 	if request.IncludesSync {
 		start := time.Now()
 		if err := s.segments.ProbeDisk(ctx); err != nil {

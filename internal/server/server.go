@@ -75,6 +75,8 @@ type Config struct {
 	// GetCPUTime and GetRunDelay, unless nil, return how long the threads of the process
 	// have run, and have waited for a core.
 	GetCPUTime, GetRunDelay func() time.Duration
+	// GenerateLoad, unless nil, keeps coreCount processors busy for duration.
+	GenerateLoad func(coreCount float64, duration time.Duration)
 	// OnJoining, unless nil, receives the server before Start waits for the
 	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.
 	OnJoining func(*Server)

@@ -113,34 +113,6 @@ func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Ro
 	return nil
 }
 
-// splitRegion splits a region into two that share its files.
-func (s *Server) splitRegion(ctx context.Context, request *pb.SplitRegionRequest) (*pb.Empty, error) {
-	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) (err error) {
-		parent, key := regions[0], request.SplitKey
-		if len(key) == 0 {
-			key, err = parent.FindSplitKey(request.ByLoad)
-			if err != nil {
-				return translateError(err)
-			}
-		}
-		if !getRange(parent.route).Contains(key) || bytes.Equal(key, parent.route.StartKey) {
-			return rpc.Errorf(rpc.CodeInvalid, "split region %d: key %q is not inside (%q, %q)",
-				parent.route.RegionId, key, parent.route.StartKey, parent.route.EndKey)
-		}
-		firstID, err := s.metastore.AllocateRegionIDs(ctx, 2)
-		if err != nil {
-			return err
-		}
-		return parent.owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
-			left := metastore.Region{Route: deriveRoute(parent.route, firstID, pb.RouteCause_ROUTE_CAUSE_SPLIT)}
-			right := metastore.Region{Route: deriveRoute(parent.route, firstID+1, pb.RouteCause_ROUTE_CAUSE_SPLIT)}
-			left.Route.EndKey, right.Route.StartKey = key, key
-			left.Manifest, right.Manifest = region.SplitManifest(manifests[0], key)
-			return []metastore.Region{left, right}, nil
-		})
-	})
-}
-
 // coalesceRegions replaces two adjacent regions of this server by one.
 func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegionsRequest) (*pb.Empty, error) {
 	targets := []*pb.RegionTarget{request.Left, request.Right}

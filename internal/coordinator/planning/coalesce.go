@@ -18,7 +18,7 @@ const (
 )
 
 // RegionPair is an emptied region and an adjacent one, whose owner is to coalesce them.
-type RegionPair struct{ Emptied, Neighbor *MovableRegion }
+type RegionPair struct{ Emptied, Neighbor *Region }
 
 // regionBound is the start or the end of a region.
 type regionBound struct {
@@ -35,12 +35,12 @@ type CoalescePlanner struct{ emptiedTimes map[uint64]time.Time }
 
 // PlanPairs returns pairs in which each region appears at most once. It prefers emptied
 // neighbors, so that a run of empty regions pauses a region with rows only once.
-func (p *CoalescePlanner) PlanPairs(regions []*MovableRegion, now time.Time) (pairs []RegionPair) {
+func (p *CoalescePlanner) PlanPairs(regions []*Region, now time.Time) (pairs []RegionPair) {
 	previousTimes := p.emptiedTimes
 	p.emptiedTimes = map[uint64]time.Time{}
-	var due []*MovableRegion
+	var due []*Region
 	for _, region := range regions {
-		if !region.IsEmptied || region.RequestRate >= maxCoalescedRate {
+		if !region.IsEmptied || region.IsPinned || region.IsFresh || region.RequestRate >= maxCoalescedRate {
 			continue
 		}
 		emptiedTime, isKnown := previousTimes[region.Route.RegionId]
@@ -55,10 +55,10 @@ func (p *CoalescePlanner) PlanPairs(regions []*MovableRegion, now time.Time) (pa
 	if len(due) == 0 {
 		return nil
 	}
-	slices.SortFunc(due, func(a, b *MovableRegion) int { return bytes.Compare(a.Route.StartKey, b.Route.StartKey) })
-	byStart, byEnd := map[regionBound]*MovableRegion{}, map[regionBound]*MovableRegion{}
+	slices.SortFunc(due, func(a, b *Region) int { return bytes.Compare(a.Route.StartKey, b.Route.StartKey) })
+	byStart, byEnd := map[regionBound]*Region{}, map[regionBound]*Region{}
 	for _, region := range regions {
-		if region.RefusesMerge {
+		if region.RefusesMerge || region.IsPinned || region.IsFresh {
 			continue
 		}
 		start, end := getRegionBounds(region.Route)
@@ -69,7 +69,7 @@ func (p *CoalescePlanner) PlanPairs(regions []*MovableRegion, now time.Time) (pa
 			byEnd[end] = region
 		}
 	}
-	isPlanned := map[*MovableRegion]bool{}
+	isPlanned := map[*Region]bool{}
 	for _, region := range due {
 		start, end := getRegionBounds(region.Route)
 		neighbor, previous := byStart[end], byEnd[start]

@@ -58,7 +58,7 @@ func compareFullness(a, b *Candidate) int {
 }
 
 // hasSpace reports whether target may become the owner of region.
-func (b *balancePass) hasSpace(target *balanceServer, region *MovableRegion) bool {
+func (b *balancePass) hasSpace(target *balanceServer, region *Region) bool {
 	return !target.HasFullDisk() && (slices.Contains(region.Manifest.ReplicaServerIds, target.Id) ||
 		target.getUtilization(region.SizeBytes) <= b.meanUtilization+utilizationTolerance)
 }
@@ -70,15 +70,16 @@ func (b *balancePass) planDiskMoves() {
 		return cmp.Compare(right.getUtilization(0), left.getUtilization(0))
 	})
 	emptiest := servers[len(servers)-1]
+	b.minUtilization, b.maxUtilization = emptiest.getUtilization(0), servers[0].getUtilization(0)
 	for _, source := range servers {
 		// Most failures are common to all regions, such as a rack without another disk.
 		failureCount := 0
 		for _, region := range slices.Concat(source.held, source.owned) {
 			minUtilization := emptiest.getUtilization(0) + utilizationTolerance
-			if region.Route.ServerId == source.Id {
+			if region.OwnerID == source.Id {
 				minUtilization = b.meanUtilization + 2*utilizationTolerance
 			}
-			if source.getUtilization(0) <= minUtilization || !source.hasBudget(maxMovesPerServer) || failureCount == maxMovesPerServer {
+			if source.getUtilization(0) <= minUtilization || !source.isAvailable(maxMovesPerServer) || failureCount == maxMovesPerServer {
 				break
 			}
 			// An empty region frees nothing, but must not be written to a full disk.
@@ -90,8 +91,8 @@ func (b *balancePass) planDiskMoves() {
 }
 
 // planDiskMove replaces source in the replica set of region, and reports whether it can.
-func (b *balancePass) planDiskMove(source *balanceServer, region *MovableRegion) bool {
-	currentIDs, ownerID := region.Manifest.ReplicaServerIds, region.Route.ServerId
+func (b *balancePass) planDiskMove(source *balanceServer, region *Region) bool {
+	currentIDs, ownerID := region.Manifest.ReplicaServerIds, region.OwnerID
 	result := b.planner.ring.PlaceReplicas(placement.Request{
 		OwnerID: ownerID, CurrentIDs: currentIDs, Seed: placement.HashID(region.Route.RegionId),
 		IsExcluded: func(serverID uint64) bool {
@@ -99,7 +100,7 @@ func (b *balancePass) planDiskMove(source *balanceServer, region *MovableRegion)
 				return serverID == source.Id || b.planner.IsUnreachable(serverID)
 			}
 			target := b.serversByID[serverID]
-			return target == nil || !target.hasBudget(maxMovesPerServer) ||
+			return target == nil || !target.isAvailable(maxMovesPerServer) ||
 				target.getUtilization(region.SizeBytes)+utilizationTolerance > source.getUtilization(0)
 		},
 	})
@@ -107,7 +108,7 @@ func (b *balancePass) planDiskMove(source *balanceServer, region *MovableRegion)
 	if owner == source {
 		owner = nil
 		for _, serverID := range result.ServerIDs {
-			if replica := b.serversByID[serverID]; replica != nil && (owner == nil || b.planner.compareLoads(replica.Candidate, owner.Candidate) < 0) {
+			if replica := b.serversByID[serverID]; replica != nil && (owner == nil || b.compareNewOwners(region, replica, owner) < 0) {
 				owner = replica
 			}
 		}
@@ -120,4 +121,25 @@ func (b *balancePass) planDiskMove(source *balanceServer, region *MovableRegion)
 	}
 	b.addMove(region, owner, result.ServerIDs, "the disk of "+source.Name+" is fuller than others")
 	return true
+}
+
+// compareNewOwners prefers a server that has room for the load of region, and then one with few regions of its table.
+func (b *balancePass) compareNewOwners(region *Region, left, right *balanceServer) int {
+	counts := b.tableCounts[region.Route.TableId].counts
+	getShortage := func(server *balanceServer) float64 {
+		return max(0, region.RequestRate-b.getRoom(server, evennessLimit))
+	}
+	return cmp.Or(compareFullness(left.Candidate, right.Candidate), cmp.Compare(getShortage(left), getShortage(right)), cmp.Compare(counts[left.index], counts[right.index]))
+}
+
+// isAmongEmptiest reports whether target can add region without becoming a source of planDiskMoves.
+func (b *balancePass) isAmongEmptiest(target *balanceServer, region *Region) bool {
+	return !target.HasFullDisk() && target.getUtilization(region.SizeBytes) <= b.minUtilization+utilizationTolerance
+}
+
+// mayLoseCopy reports whether source can lose region without becoming a new target of planDiskMoves.
+func (b *balancePass) mayLoseCopy(source *balanceServer, region *Region) bool {
+	remaining := source.Disk
+	remaining.addBytes(-int64(region.SizeBytes))
+	return remaining.getUtilization(0) >= min(b.minUtilization, b.maxUtilization-utilizationTolerance)
 }

@@ -1,7 +1,16 @@
 // Package planning decides which servers own and store regions: at a table's creation,
 // in a recovery, and in the balancer's passes. It performs no I/O and reads no clock.
 //
-// Each kind of imbalance has a threshold that starts the work and a stricter
-// target that ends it, and no move makes its receiver cross a threshold. So a
-// balanced cluster stays as it is.
+// The balancer lowers one objective, whose terms are, in order of precedence:
+//
+//  1. the load above each server's limit (relief.go);
+//  2. the variance of each table's region counts, and
+//  3. that of the total counts (evenness.go);
+//  4. the differences between disks (disk_balance.go);
+//  5. the variance of the regions that each successor of a server would receive (successors.go).
+//
+// Each move lowers one term and raises no earlier one, so no sequence of moves is a cycle.
+// Only a disk far above the mean gives up regions against the counts, and it receives none back.
+// Work on a term starts at a threshold and ends at a stricter target, so noise starts none.
+// See journal/balancer.md.
 package planning

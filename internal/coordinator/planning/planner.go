@@ -27,8 +27,11 @@ func (l *Load) AddRegions(regionCount int, requestRate float64) {
 type Candidate struct {
 	*pb.Server
 	Load
-	// RateChange is the latest request rate minus the smoothed one.
-	RateChange float64
+	Saturation Saturation
+	// IsConnectingClients is set while a server that has started takes their handshakes. The balancer waits for that.
+	IsConnectingClients bool
+	// PendingStepCount counts the steps of the balancer's earlier passes that it has yet to execute.
+	PendingStepCount int
 	// Disk is zero if it is unknown.
 	Disk DiskUsage
 	// IsEligible is false for a server that is draining, demoted or was recently
@@ -49,11 +52,15 @@ type Planner struct {
 	Eligible []*Candidate
 	// total is the load of all candidates.
 	total Load
+	// regionCount includes the regions of other servers than the candidates.
+	regionCount int
+	// restoredCounts holds, by server id, the regions that PlanRestoredRegion has given it.
+	restoredCounts map[uint64]int
 }
 
-// NewPlanner takes all servers and the candidates among them, sorted by id.
-func NewPlanner(servers []*pb.Server, candidates []*Candidate) *Planner {
-	p := &Planner{servers: map[uint64]*pb.Server{}, ring: placement.NewRing(servers), Candidates: map[uint64]*Candidate{}}
+// NewPlanner takes all servers and the candidates among them, sorted by id, and the number of all regions.
+func NewPlanner(servers []*pb.Server, candidates []*Candidate, regionCount int) *Planner {
+	p := &Planner{servers: map[uint64]*pb.Server{}, ring: placement.NewRing(servers), Candidates: map[uint64]*Candidate{}, regionCount: regionCount, restoredCounts: map[uint64]int{}}
 	for _, server := range servers {
 		p.servers[server.Id] = server
 	}
@@ -68,13 +75,13 @@ func NewPlanner(servers []*pb.Server, candidates []*Candidate) *Planner {
 }
 
 // compareLoads orders candidates by the sum of their shares of all regions and
-// of all requests, those with a full disk last. The added request rate keeps noise in a nearly idle cluster
-// from deciding.
+// of all requests, those with a full disk last, and in a restore by its regions first. The added
+// request rate keeps noise in a nearly idle cluster from deciding.
 func (p *Planner) compareLoads(a, b *Candidate) int {
 	getShare := func(c *Candidate) float64 {
 		return float64(c.RegionCount)/float64(p.total.RegionCount+1) + c.RequestRate/(p.total.RequestRate+minExcessRate)
 	}
-	return cmp.Or(compareFullness(a, b), cmp.Compare(getShare(a), getShare(b)))
+	return cmp.Or(compareFullness(a, b), cmp.Compare(p.restoredCounts[a.Id], p.restoredCounts[b.Id]), cmp.Compare(getShare(a), getShare(b)))
 }
 
 // SelectOwner returns the least loaded candidate other than the excluded
@@ -146,6 +153,21 @@ func (p *Planner) selectReplicas(ownerID uint64, currentIDs []uint64, seed uint6
 	return p.ring.PlaceReplicas(placement.Request{OwnerID: ownerID, CurrentIDs: currentIDs, IsExcluded: p.IsUnreachable, Seed: seed}).ServerIDs
 }
 
+func (p *Planner) appendEligibleServers(servers []*pb.Server, serverIDs []uint64) []*pb.Server {
+	for _, serverID := range serverIDs {
+		if candidate := p.Candidates[serverID]; candidate != nil && candidate.IsEligible {
+			servers = append(servers, candidate.Server)
+		}
+	}
+	return servers
+}
+
+// selectSuccessor returns the server that keeps the standby of a region of owner on replicaIDs, or zero.
+func (p *Planner) selectSuccessor(regionID uint64, owner *pb.Server, replicaIDs []uint64) uint64 {
+	var buffer [placement.ReplicaCount]*pb.Server
+	return placement.SelectSuccessor(regionID, owner, p.appendEligibleServers(buffer[:0], replicaIDs))
+}
+
 // IsUnreachable reports whether serverID is dead or suspected.
 func (p *Planner) IsUnreachable(serverID uint64) bool { return p.Candidates[serverID] == nil }
 
@@ -190,6 +212,7 @@ func (p *Planner) PlanRestoredRegion(route *pb.Route, part metastore.SnapshotPar
 	manifest := proto.CloneOf(part.Manifest)
 	owner := p.SelectOwner(manifest, 0)
 	owner.AddRegions(1, 0)
+	p.restoredCounts[owner.Id]++
 	route.ServerId, route.Incarnation = owner.Id, owner.Incarnation
 	manifest.ReplicaServerIds = p.SelectCopyset(owner.Id, manifest.ReplicaServerIds, route.RegionId)
 	return metastore.Region{Route: route, Manifest: manifest}

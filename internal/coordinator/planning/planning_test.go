@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -14,6 +15,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 	"github.com/kobalt-grid/regiondb/internal/testing/planningtest"
 )
+
+var startTime = time.Unix(0, 0)
 
 var unlimitedSplits = planning.SplitLimits{WindowBytes: math.MaxUint64, RegionBytes: math.MaxUint64}
 
@@ -104,30 +107,31 @@ func TestRecoveryPrefersADrainingServerToOneWithAFailedDisk(t *testing.T) {
 	require.Equal(t, uint64(3), plan.NewRegions[0].Route.ServerId)
 }
 
+// planPass plans a pass in which every region is movable, and has had its rate for long.
+func planPass(balancer *planning.Balancer, planner *planning.Planner, regions []planning.RatedRegion, sizeBytes uint64, now time.Time) planning.BalancePlan {
+	input := planning.BalanceInput{Servers: planner.Eligible, SplitLimits: unlimitedSplits, Time: now}
+	for _, region := range regions {
+		ownerID := region.Route.ServerId
+		input.Regions = append(input.Regions, &planning.Region{RatedRegion: region, PreviousRate: region.RequestRate, OwnerID: ownerID, HomeID: ownerID, SizeBytes: sizeBytes})
+	}
+	return balancer.PlanPass(planner, input)
+}
+
 // runBalancePasses applies moves until a pass plans none, and returns their count.
 func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []planning.RatedRegion) (moveCount int) {
-	var plan planning.BalancePlan
-	for range 200 {
-		var movable []*planning.MovableRegion
-		for _, region := range regions {
-			movable = append(movable, &planning.MovableRegion{RatedRegion: region})
-		}
-		planner := planningtest.MakePlanner(servers, regions)
-		plan = planner.PlanBalance(planner.Eligible, movable, unlimitedSplits, plan.IsEqualizing)
+	var balancer planning.Balancer
+	for passIndex := range 200 {
+		plan := planPass(&balancer, planningtest.MakePlanner(servers, regions), regions, 0, startTime.Add(time.Duration(passIndex)*planning.HotMemory))
 		if len(plan.Moves) == 0 {
 			return moveCount
 		}
 		stepCounts := map[uint64]int{}
 		for _, move := range plan.Moves {
-			maxStepCount := planning.MaxMovesPerServer
-			if move.Reason == "region counts are uneven" {
-				maxStepCount = planning.MaxCountMovesPerServer
-			}
 			for _, serverID := range []uint64{move.Region.Route.ServerId, move.Target.Id} {
 				stepCounts[serverID]++
-				require.LessOrEqual(t, stepCounts[serverID], maxStepCount, move.Reason)
+				require.LessOrEqual(t, stepCounts[serverID], planning.MaxCountMovesPerServer, move.Reason)
 			}
-			move.Region.Route.ServerId = move.Target.Id
+			move.Region.Route.ServerId, move.Region.Manifest.ReplicaServerIds = move.Target.Id, move.ReplicaIDs
 		}
 		moveCount += len(plan.Moves)
 	}
@@ -198,12 +202,11 @@ func TestBalancerEvensOutDisksAndThenRests(t *testing.T) {
 		regions := planningtest.MakeRegions(servers, regionCount)
 		plan := planning.BalancePlan{Moves: []planning.Move{{}}}
 		var planner *planning.Planner
+		var balancer planning.Balancer
 		for passCount := 0; len(plan.Moves) > 0; passCount++ {
 			require.Less(t, passCount, 100, "the balancer did not converge")
 			planner = planningtest.MakePlanner(servers, regions)
-			var movable []*planning.MovableRegion
 			for _, region := range regions {
-				movable = append(movable, &planning.MovableRegion{RatedRegion: region, SizeBytes: regionBytes})
 				for _, serverID := range region.Manifest.ReplicaServerIds {
 					planner.Candidates[serverID].Disk.StoredBytes += regionBytes
 				}
@@ -211,7 +214,7 @@ func TestBalancerEvensOutDisksAndThenRests(t *testing.T) {
 			for serverID, server := range planner.Candidates {
 				server.Disk.FreeBytes = capacities[serverID] - min(server.Disk.StoredBytes, capacities[serverID])
 			}
-			plan = planner.PlanBalance(planner.Eligible, movable, unlimitedSplits, plan.IsEqualizing)
+			plan = planPass(&balancer, planner, regions, regionBytes, startTime)
 			for _, move := range plan.Moves {
 				require.Contains(t, move.ReplicaIDs, move.Target.Id)
 				require.Equal(t, rackCount, placement.NewRing(servers).CountRacks(move.ReplicaIDs))
@@ -236,13 +239,9 @@ func TestAddedServersAreFilledWithFewCopiesAndManyPeers(t *testing.T) {
 	}
 	regions := planningtest.MakeRegions(servers[:12], 1600)
 	moveCount, copyCount := 0, 0
-	for plan := (planning.BalancePlan{IsEqualizing: true}); plan.IsEqualizing; {
-		var movable []*planning.MovableRegion
-		for _, region := range regions {
-			movable = append(movable, &planning.MovableRegion{RatedRegion: region})
-		}
-		planner := planningtest.MakePlanner(servers, regions)
-		plan = planner.PlanBalance(planner.Eligible, movable, unlimitedSplits, plan.IsEqualizing)
+	var balancer planning.Balancer
+	for plan := (planning.BalancePlan{Moves: []planning.Move{{}}}); len(plan.Moves) > 0; {
+		plan = planPass(&balancer, planningtest.MakePlanner(servers, regions), regions, 0, startTime)
 		for _, move := range plan.Moves {
 			manifest := move.Region.Manifest
 			copyCount += len(slices.DeleteFunc(slices.Clone(move.ReplicaIDs), func(serverID uint64) bool { return slices.Contains(manifest.ReplicaServerIds, serverID) }))

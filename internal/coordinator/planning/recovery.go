@@ -12,6 +12,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
+// A successor with maxSuccessorFactor times the mean count, and minSuccessorExcessCount more, leaves
+// further regions to their other holder. That one replays a log, but no server's queue stalls the cluster.
+const maxSuccessorFactor, minSuccessorExcessCount = 1.45, 16
+
 // RecoveryPlan is the outcome of planning the recovery of one incarnation.
 type RecoveryPlan struct {
 	// NewRegions replace OldRegions, index by index. A region that can have no owner yet is in neither.
@@ -23,13 +27,26 @@ type RecoveryPlan struct {
 	AbsentHolderIDs []uint64
 }
 
-// PlanRecovery chooses new owners for the regions of a dead incarnation, busiest first.
+// PlanRecovery chooses new owners for the regions of a dead incarnation: first for those
+// that have no choice of holders, and otherwise the busiest first.
 func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) RecoveryPlan {
 	previousOwners := map[uint64]*pb.Route{}
 	for _, region := range previous.NewRegions {
 		previousOwners[region.Route.RegionId] = region.Route
 	}
 	slices.SortStableFunc(regions, func(a, b RatedRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
+	var constrained, others []RatedRegion
+	for _, region := range regions {
+		var buffer [placement.ReplicaCount]*pb.Server
+		if len(p.appendEligibleServers(buffer[:0], region.Manifest.ReplicaServerIds)) < placement.ReplicaCount-1 {
+			constrained = append(constrained, region)
+		} else {
+			others = append(others, region)
+		}
+	}
+	regions = slices.Concat(constrained, others)
+	meanCount := float64(p.regionCount) / float64(max(len(p.Eligible), 1))
+	maxRegionCount := int(max(maxSuccessorFactor*meanCount, meanCount+minSuccessorExcessCount))
 	plan := RecoveryPlan{AddedLoads: map[uint64]Load{}}
 	for _, region := range regions {
 		manifest, absentHolderIDs := removeLostFiles(region.Manifest, p.servers)
@@ -37,7 +54,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 			plan.AbsentHolderIDs = append(plan.AbsentHolderIDs, absentHolderIDs...)
 			continue
 		}
-		owner := p.selectRecoveryOwner(region.Route, manifest, previousOwners[region.Route.RegionId])
+		owner := p.selectRecoveryOwner(region.Route, manifest, previousOwners[region.Route.RegionId], maxRegionCount)
 		if owner == nil {
 			continue
 		}
@@ -65,24 +82,19 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 //
 //  1. The owner in the previous plan, which may have replayed the region already. planned may be nil.
 //  2. The region's own server, if it has restarted and is eligible.
-//  3. The server with the standby, if it also has most of the files.
+//  3. The server with the standby, if it also has most of the files, and fewer than maxRegionCount regions.
 //  4. The choice of SelectOwner.
 //  5. The least loaded candidate that is not eligible, if possible one without a failed disk, and then one that is not impaired.
-func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *Candidate {
+func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, planned *pb.Route, maxRegionCount int) *Candidate {
 	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
 	}
 	if owner := p.Candidates[route.ServerId]; owner != nil && owner.IsEligible {
 		return owner
 	}
-	var replicas []*pb.Server
-	for _, serverID := range manifest.ReplicaServerIds {
-		if replica := p.Candidates[serverID]; replica != nil && replica.IsEligible {
-			replicas = append(replicas, replica.Server)
-		}
-	}
-	if serverID := placement.SelectSuccessor(route.RegionId, p.servers[route.ServerId], replicas); slices.Contains(listMajorHolders(manifest), serverID) {
-		return p.Candidates[serverID]
+	successorID := p.selectSuccessor(route.RegionId, p.servers[route.ServerId], manifest.ReplicaServerIds)
+	if slices.Contains(listMajorHolders(manifest), successorID) && p.Candidates[successorID].RegionCount < maxRegionCount {
+		return p.Candidates[successorID]
 	}
 	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {
 		return owner

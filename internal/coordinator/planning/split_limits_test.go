@@ -10,7 +10,7 @@ import (
 
 func TestRegionSplitsByItsLargestWindowOrItsSize(t *testing.T) {
 	isSplit := func(sizeBytes, otherWindowBytes uint64) bool {
-		region := &MovableRegion{SizeBytes: sizeBytes, OtherWindowBytes: otherWindowBytes}
+		region := &Region{SizeBytes: sizeBytes, OtherWindowBytes: otherWindowBytes}
 		region.Route = &pb.Route{RegionId: 1}
 		return SplitLimits{WindowBytes: 1000, RegionBytes: 8000}.isExceededBy(region)
 	}

@@ -18,5 +18,5 @@ func TestSlowServerCountsAsAReplacementOfAnImpairedOne(t *testing.T) {
 	}
 	servers[0].Server.DemotionCause = "it answers late"
 	servers[1].HasRegions, servers[1].Impairment = true, Symptom{"its disk is stuck", now.Add(-drainDelay), now}
-	require.Equal(t, []Decision{{servers[1].Server, Drain, "it is impaired: its disk is stuck"}}, Decide(servers, false, now))
+	require.Equal(t, []Decision{{servers[1].Server, Drain, "it is impaired: its disk is stuck"}}, Decide(servers, now))
 }

@@ -129,9 +129,9 @@ type Decision struct {
 	Cause  string
 }
 
-// Decide returns the actions that are due. isRepairing says that some file lacks a copy: a
-// slow server may then hold the last one, or be slow because it serves the repair.
-func Decide(servers []*Evidence, isRepairing bool, now time.Time) (decisions []Decision) {
+// Decide returns the actions that are due. A slow server is demoted even while files lack
+// copies: it goes on serving its own, and repair drops none before it has made a replacement.
+func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 	// A slow server can replace an impaired one, so replacements counts it as healthy.
 	cluster, replacements := newCensus(servers, Healthy, now), newCensus(servers, Slow, now)
 	for _, e := range servers {
@@ -155,7 +155,7 @@ func Decide(servers []*Evidence, isRepairing bool, now time.Time) (decisions []D
 		case Slow:
 			decision.Cause = cmp.Or(e.Server.DemotionCause, e.HighLatency.Cause)
 			switch {
-			case !e.Server.IsDemoted() && !isRepairing && cluster.admitDemotion(e.Server):
+			case !e.Server.IsDemoted() && cluster.admitDemotion(e.Server):
 				decision.Action = Demote
 			case e.Server.IsDemoted() && e.HasRegions && cluster.canReplace(time.Time{}):
 				decision.Action = Drain // It was the last resort, or the leader changed before its fence.

@@ -41,34 +41,33 @@ func TestDecisions(t *testing.T) {
 		// servers has a letter of evidenceByLetter for each machine, and a space between racks.
 		// expected has F, D or M for Fence, Drain or Demote.
 		servers, expected string
-		isRepairing       bool
 	}{
-		{"a calm cluster", "......", "......", false},
-		{"one silent server of three", "s..", "F..", false},
-		{"a silent minority", "sssss.......", "FFFFF.......", false},
-		{"half is silent", "sss...", "......", false},
-		{"a lasting silence of any number", "SSSSS.", "FFFFF.", false},
-		{"stopped processes of any number", "xxxxx.", "FFFFF.", false},
-		{"one of two racks", "sss ...", "FFF ...", false},
-		{"one of two racks and another server", "sss s..", "... ...", false},
-		{"recent fences count against the limit", "rrs...", "......", false},
-		{"absent servers do not", "aaaI...", "...F...", false},
-		{"silence and impairment share the limit", "sbb...", "......", false},
-		{"an impairment is drained at its second report, and then fenced", "1iI....", ".DF....", false},
-		{"an impaired server without regions", "e....", ".....", false},
-		{"too few machines for a replica set", "I..", "...", false},
-		{"just enough machines for a replica set", "I...", "F...", false},
-		{"an impaired minority", "II...", "FF...", false},
-		{"every server is impaired", strings.Repeat("I", 60), strings.Repeat(".", 60), false},
-		{"a brief shared impairment", "bbb...", "......", false},
-		{"a lasting one beside three healthy machines", "IIII...", "FFFF...", false},
-		{"a lasting one beside two", "IIII..", "......", false},
-		{"the others have not reported since the impairment began", "Iooo..", "......", false},
-		{"a slow server", "l.....", "M.....", false},
-		{"a slow server during a repair", "l.....", "......", true},
-		{"at most two of few machines are slow", "llll......", "MM........", false},
-		{"other failures count against that", "rLl.......", ".D........", false},
-		{"a tenth of many machines", "llll" + strings.Repeat(".", 26), "MMM" + strings.Repeat(".", 27), false},
+		{"a calm cluster", "......", "......"},
+		{"one silent server of three", "s..", "F.."},
+		{"a silent minority", "sssss.......", "FFFFF......."},
+		{"half is silent", "sss...", "......"},
+		{"a lasting silence of any number", "SSSSS.", "FFFFF."},
+		{"stopped processes of any number", "xxxxx.", "FFFFF."},
+		{"one of two racks", "sss ...", "FFF ..."},
+		{"one of two racks and another server", "sss s..", "... ..."},
+		{"recent fences count against the limit", "rrs...", "......"},
+		{"absent servers do not", "aaaI...", "...F..."},
+		{"silence and impairment share the limit", "sbb...", "......"},
+		{"an impairment is drained at its second report, and then fenced", "1iI....", ".DF...."},
+		{"an impaired server without regions", "e....", "....."},
+		{"too few machines for a replica set", "I..", "..."},
+		{"just enough machines for a replica set", "I...", "F..."},
+		{"an impaired minority", "II...", "FF..."},
+		{"every server is impaired", strings.Repeat("I", 60), strings.Repeat(".", 60)},
+		{"a brief shared impairment", "bbb...", "......"},
+		{"a lasting one beside three healthy machines", "IIII...", "FFFF..."},
+		{"a lasting one beside two", "IIII..", "......"},
+		{"the others have not reported since the impairment began", "Iooo..", "......"},
+		{"a slow server", "l.....", "M....."},
+		{"a slow server just after a crash", "lr....", "M....."},
+		{"at most two of few machines are slow", "llll......", "MM........"},
+		{"other failures count against that", "rLl.......", ".D........"},
+		{"a tenth of many machines", "llll" + strings.Repeat(".", 26), "MMM" + strings.Repeat(".", 27)},
 	} {
 		var servers []*Evidence
 		racks := strings.Fields(testCase.servers)
@@ -83,7 +82,7 @@ func TestDecisions(t *testing.T) {
 			}
 		}
 		actions := []byte(strings.Map(func(letter rune) rune { return min(letter, '.') }, testCase.servers))
-		for _, decision := range Decide(servers, testCase.isRepairing, now) {
+		for _, decision := range Decide(servers, now) {
 			actions[decision.Server.Id] = map[Action]byte{Fence: 'F', Drain: 'D', Demote: 'M'}[decision.Action]
 			require.Contains(t, decision.Cause, "cause", testCase.name)
 		}

@@ -84,6 +84,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newServerBudget(), BypassPageCache: f.bypassPageCache,
 		JournalDirectory: f.journalDirectory,
 		GetCPUTime:       processors.GetCPUTime,
+		GenerateLoad:     processors.GenerateLoad,
 		GetRunDelay:      processors.GetRunDelay,
 		OnJoining:        func(node *server.Server) { httpServer.openJoiningConsole(node) },
 		ClientNetwork:    process.credentials.NewClientNetwork(transport.ClientTCP),

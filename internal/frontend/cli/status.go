@@ -70,6 +70,9 @@ func printSummary(output printer, status *client.Status) {
 	for _, usage := range status.BusiestClients {
 		output.printLine("busy client:       %s, %.0f operations a second", escapeText(usage.Name), usage.OperationRate)
 	}
+	for _, hotKey := range status.HotKeys {
+		output.printLine("hot key:           %s in %s on %s, %.0f requests a second", escapeText(string(hotKey.Key)), escapeText(hotKey.Table), escapeText(hotKey.Server), hotKey.RequestRate)
+	}
 	for _, name := range slices.Sorted(maps.Keys(status.ClientLimits)) {
 		output.printLine("limited client:    %s, to %d operations a second on each server", escapeText(name), status.ClientLimits[name])
 	}

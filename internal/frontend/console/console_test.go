@@ -31,12 +31,14 @@ func (fakeCluster) CallAdmin(context.Context, *pb.AdminRequest) (*pb.AdminRespon
 				{Server: &pb.Server{Name: "left", Live: true}, DiskFreeBytes: 1 << 30, DiskCapacityBytes: 100 << 30},
 				{Server: &pb.Server{Name: "right"}, DownMicroseconds: 1e6},
 			},
+			HotKeys:    []*pb.HotKey{{Table: "billing", Key: []byte("invoice-7" + markupKey), Server: "left", RequestRate: 900}},
 			Events:     []*pb.Event{{Message: markupKey}},
 			Consumers:  []*pb.ConsumerStatus{{Table: "meters", Name: markupKey, LagMilliseconds: 90_000, RetentionMilliseconds: 3_600_000}},
 			Compaction: &pb.CompactionStatus{RunningCount: 1, LargestJobs: []*pb.CompactionStatus_Job{{Progress: &pb.CompactionReport{WrittenBytes: 5 << 20}}}},
 		},
 		Regions: []*pb.RegionStatus{
-			{Route: &pb.Route{EndKey: []byte(markupKey)}, Server: "left", Report: &pb.RegionReport{FileCount: 31, Compaction: &pb.CompactionReport{}}, RequestRate: 100},
+			{Route: &pb.Route{EndKey: []byte(markupKey)}, Server: "left", Report: &pb.RegionReport{FileCount: 31, Compaction: &pb.CompactionReport{},
+				KeyDistribution: &pb.KeyDistribution{HottestKey: []byte("meter-7" + markupKey), HottestKeyShare: 0.5}}, RequestRate: 100},
 			{Route: &pb.Route{StartKey: []byte(markupKey)}, Server: "right", Transition: "recovering"},
 		},
 	}, nil
@@ -75,12 +77,13 @@ func TestPagesShowTheClusterAndEscapeKeys(t *testing.T) {
 		"/?=":                                   "down since 1970-01-01 00:00:01",
 		"/locate?table=meters&start=61ff":       "has 2 bytes, in hexadecimal <samp>61ff",
 		"/?consumer":                            `"bad">1m30s`,
+		"/?hot":                                 "invoice-7",
 		"/?compaction":                          "5.0 MiB",
 		"/locate":                               "Which server",
 		"/locate?table=meters&key=%3Cscript%3E": "<td>left",
 		`/locate?table=meters&key=%3Cscript%3E\xff0`:                   "<td>left",
 		`/locate?table=meters&notation=quoted&key="%3Cscript%3E\xff0"`: "<td>right",
-		`/locate?table=meters&notation=hex&key=ff`:                     `colspan="5">unknown`,
+		`/locate?table=meters&notation=hex&key=ff`:                     `colspan="6">unknown`,
 	} {
 		response := requestPage(console, path, nil)
 		require.Equal(t, http.StatusOK, response.Code, "%s: %s", path, response.Body)
@@ -114,6 +117,9 @@ func TestPagesRequireRights(t *testing.T) {
 		}
 	}
 	require.NotContains(t, requestPage(console, "/locate", viewers[1]).Body.String(), "billing")
+	readerPage := requestPage(console, "/table?table=meters", viewers[1]).Body.String()
+	require.Contains(t, readerPage, "meter-7")
+	require.NotContains(t, readerPage+requestPage(console, "/", viewers[1]).Body.String(), "invoice-7")
 	exposition := requestPage(console, "/metrics", viewers[1]).Body.String()
 	require.Regexp(t, `(?s)table="#2".*table="meters"`, exposition)
 	require.NotRegexp(t, "billing|dropped", exposition)

@@ -14,20 +14,34 @@ import (
 // CopysetCount is the number of copysets that contain one server.
 const CopysetCount = 6
 
-// copysetOffsets holds, for each copyset of a server, the ring offsets of the
-// two other members.
-var copysetOffsets = [CopysetCount][2]int{{1, 4}, {2, 7}, {-1, 3}, {-2, 5}, {-4, -3}, {-7, -5}}
+// copysetShapes holds pairs of copysets, each as the ring offsets of its second and third member.
+// Within a pair, all differences between members are distinct.
+var copysetShapes = [][2][2]int{{{1, 4}, {2, 7}}, {{1, 5}, {2, 10}}, {{1, 3}, {4, 11}}, {{1, 3}, {5, 11}}, {{1, 3}, {4, 9}}}
+
+// listCopysetOffsets returns, for each copyset of a server, the ring offsets of the two other members. It uses
+// the first shapes that span three of rackCount alternating racks. Substitutes would give some peers two copysets.
+func listCopysetOffsets(rackCount int) (offsets [CopysetCount][2]int) {
+	sharesRack := func(shape [2]int) bool {
+		return rackCount >= ReplicaCount && (shape[0]%rackCount == 0 || shape[1]%rackCount == 0 || (shape[1]-shape[0])%rackCount == 0)
+	}
+	shapeIndex := slices.IndexFunc(copysetShapes, func(shapes [2][2]int) bool { return !slices.ContainsFunc(shapes[:], sharesRack) })
+	for index, shape := range copysetShapes[shapeIndex] {
+		offsets[index], offsets[2+index], offsets[4+index] = shape, [2]int{-shape[0], shape[1] - shape[0]}, [2]int{-shape[1], shape[0] - shape[1]}
+	}
+	return offsets
+}
 
 // Ring is an immutable ordering of servers, from which new replicas are drawn.
 //
-// Its copysets are the servers at offsets {0, 1, 4} and {0, 2, 7} from every index. All
+// Its copysets are the servers at offsets {0, 1, 4} and {0, 2, 7} from every index, or others that suit its racks. All
 // differences between those offsets are distinct, so each server is in 6 copysets with 12
 // distinct peers: its load spreads over 12 servers when it dies, and only 2n of the possible
 // three-server failures lose data. A member that does not qualify is replaced by the next
 // server that does. The racks alternate, so that those replacements are spread evenly.
 type Ring struct {
-	servers []*pb.Server
-	indexes map[uint64]int
+	servers        []*pb.Server
+	indexes        map[uint64]int
+	copysetOffsets [CopysetCount][2]int
 	// rackCount is the number of racks that a replica set should span, if they were all up.
 	rackCount int
 	// liveRackCount counts the racks with a live server.
@@ -56,6 +70,7 @@ func NewRing(servers []*pb.Server) *Ring {
 		}
 	}
 	ring.rackCount, ring.liveRackCount = min(len(racks), ReplicaCount), len(liveRacks)
+	ring.copysetOffsets = listCopysetOffsets(len(rackSizes))
 	// The servers of each rack are at equal distances around the ring.
 	getPosition := func(server *pb.Server) float64 {
 		return (float64(ranks[server.Id]) + 0.5) / float64(rackSizes[server.Rack])
@@ -128,16 +143,18 @@ func (r *Ring) iterateCandidates(members []*pb.Server, ownerID, seed uint64) ite
 		// The last member completes a copyset that has the origin and the second member.
 		isLast := len(members) == ReplicaCount-1
 		for number := range uint64(CopysetCount) {
-			offsets := copysetOffsets[(seed+number)%CopysetCount]
+			offsets := r.copysetOffsets[(seed+number)%CopysetCount]
 			for index, offset := range offsets {
 				if isLast && getServerAt(offset) == members[1] && !yield(getServerAt(offsets[1-index])) {
 					return
 				}
 			}
 		}
-		start := copysetOffsets[seed%CopysetCount][0]
+		start := r.copysetOffsets[seed%CopysetCount][0]
 		if isLast {
-			start = copysetOffsets[seed%CopysetCount][1]
+			start = r.copysetOffsets[seed%CopysetCount][1]
+		} else if other := r.copysetOffsets[seed%CopysetCount][1]; isSameRack(getServerAt(start), getServerAt(0)) && !isSameRack(getServerAt(other), getServerAt(0)) {
+			start = other // With two racks, a substitute for the first would complete another copyset, and leave this one unused.
 		}
 		for offset := range count {
 			if !yield(getServerAt(start + offset)) {

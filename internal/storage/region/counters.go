@@ -1,6 +1,7 @@
 package region
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,7 @@ type engineCounters struct {
 type regionCounters struct {
 	readCount, mergedSourceCount, skippedEntryCount, scannedRowCount atomic.Uint64
 	writeCount, duplicateWriteCount, refusedWriteCount               atomic.Uint64
+	scanMicroseconds                                                 atomic.Uint64
 }
 
 type compactionProgress struct {
@@ -99,6 +101,7 @@ func (e *Engine) GetCounters() Counters {
 // replicas and sets UnderReplicatedFileCount.
 func (r *Region) GetReport() *pb.RegionReport {
 	otherWindowBytes := r.engine.config.Policy.SumOtherWindowBytes(r.GetManifest())
+	keyDistribution := r.keySample.describeKeys()
 	buffers, hasUnreadableFile := r.getBufferState(), r.findNewestDamage(r.GetManifest(), storedfile.DamageUnreadable) >= 0
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -108,8 +111,21 @@ func (r *Region) GetReport() *pb.RegionReport {
 		MemtableBytes: uint64(buffers.activeBytes + buffers.frozenBytes),
 		ReadCount:     r.counters.readCount.Load(), WriteCount: r.counters.writeCount.Load(),
 		ScannedRowCount: r.counters.scannedRowCount.Load(), HasUnreadableFile: hasUnreadableFile, Compaction: r.compactor.progress.Load().getReport(),
-		OtherWindowBytes: otherWindowBytes,
-		MarkedBytes:      compaction.SumReferencedBytes(r.manifest.Files[:compaction.SelectMarkedFiles(r.manifest).End]),
+		OtherWindowBytes: otherWindowBytes, ScanMicroseconds: r.counters.scanMicroseconds.Load(), KeyDistribution: keyDistribution,
+		MarkedBytes: compaction.SumReferencedBytes(r.manifest.Files[:compaction.SelectMarkedFiles(r.manifest).End]),
+	}
+}
+
+// countScan takes a zero startTime for a scan that may not block, which is too short to measure.
+func (r *Region) countScan(startKey []byte, rowCount int, startTime time.Time) {
+	r.counters.scannedRowCount.Add(uint64(rowCount))
+	if startTime.IsZero() {
+		return
+	}
+	microseconds := time.Since(startTime).Microseconds()
+	r.counters.scanMicroseconds.Add(uint64(microseconds))
+	if cost := uint64(pb.GetScanCost(float64(rowCount), float64(microseconds))); cost > rand.Uint64N(keySampleInterval) {
+		r.keySample.addCandidate(startKey, max(cost, keySampleInterval), true)
 	}
 }
 

@@ -150,32 +150,6 @@ func TestRowInEveryFileIsReadFromFewSources(t *testing.T) {
 	})
 }
 
-func TestFindSplitKey(t *testing.T) {
-	runWithDefaultRegion(t, func(h *harness) {
-		requireKeyBetween := func(byLoad bool, low, high int) {
-			key, err := h.region.FindSplitKey(byLoad)
-			require.NoError(h.t, err)
-			require.True(h.t, string(key) > formatKey(low) && string(key) < formatKey(high), "key %q", key)
-		}
-		for range 1000 {
-			h.putRows(0, 1, "v")
-		}
-		for _, byLoad := range []bool{false, true} {
-			key, err := h.region.FindSplitKey(byLoad)
-			require.NoError(h.t, err)
-			require.Nil(h.t, key)
-		}
-		h.putRows(0, 10_000, "v")
-		requireKeyBetween(false, 2000, 8000)
-		h.flushRegion()
-		requireKeyBetween(false, 4000, 6000)
-		for index := range 5000 {
-			h.getCells(formatKey(9000 + index%999))
-		}
-		requireKeyBetween(true, 9200, 9800)
-	})
-}
-
 func TestStartedRegionLoadsItsIndexesAndFilters(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for file := range 3 {

@@ -4,61 +4,18 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
-
-const (
-	keySampleInterval = 64
-	keySampleCount    = 64
-)
-
-// keySample holds the keys of some recent requests.
-type keySample struct {
-	mutex     sync.Mutex
-	keys      [][]byte
-	nextIndex int
-	// newCount counts the keys before nextIndex that takeNewKeys has not returned.
-	newCount int
-}
-
-// offerKey keeps the key of every keySampleInterval-th request. It never waits.
-func (s *keySample) offerKey(requestNumber uint64, key []byte) {
-	if requestNumber%keySampleInterval != 0 || !s.mutex.TryLock() {
-		return
-	}
-	if s.nextIndex == len(s.keys) {
-		s.keys = append(s.keys, nil)
-	}
-	s.keys[s.nextIndex] = append(s.keys[s.nextIndex][:0], key...)
-	s.nextIndex = (s.nextIndex + 1) % keySampleCount
-	s.newCount = min(s.newCount+1, keySampleCount)
-	s.mutex.Unlock()
-}
-
-// takeNewKeys returns copies of the keys that were kept since its last call.
-func (s *keySample) takeNewKeys() (keys [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for ; s.newCount > 0; s.newCount-- {
-		keys = append(keys, bytes.Clone(s.keys[(s.nextIndex+keySampleCount-s.newCount)%keySampleCount]))
-	}
-	return keys
-}
 
 type weightedKey struct {
 	key    []byte
 	weight uint64
 }
 
-// FindSplitKey returns an inner key that about halves the region's data or, if
-// byLoad is set, its recent requests. It returns nil if there is none, as when
-// one row takes all the load. It may read indexes.
-func (r *Region) FindSplitKey(byLoad bool) ([]byte, error) {
-	if byLoad {
-		return findMedianKey(r.keys, r.keySample.listWeightedKeys()), nil
-	}
+// FindSplitKey returns an inner key that about halves the region's data, or nil
+// if there is none. It may read indexes.
+func (r *Region) FindSplitKey() ([]byte, error) {
 	set, _ := r.acquireSources()
 	if set == nil {
 		return nil, ErrClosed
@@ -77,26 +34,38 @@ func (r *Region) FindSplitKey(byLoad bool) ([]byte, error) {
 	return findMedianKey(r.keys, candidates), nil
 }
 
-// listWeightedKeys returns nil unless the sample has two different keys. The
-// lowest key counts as its successor, so that the lower half gets its load.
-func (s *keySample) listWeightedKeys() (candidates []weightedKey) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	keys := slices.SortedFunc(slices.Values(s.keys), bytes.Compare)
-	second := slices.IndexFunc(keys, func(key []byte) bool { return !bytes.Equal(key, keys[0]) })
-	if second < 0 {
-		return nil
+// FindLoadSplitKeys returns ascending inner keys that divide the region's recent requests into about
+// partCount equal parts. A row with the load of a whole part becomes a part of its own.
+func (r *Region) FindLoadSplitKeys(partCount int) (keys [][]byte, _ error) {
+	groups, totalWeight := groupByKey(r.keySample.listEntries(1))
+	if slices.ContainsFunc(groups, func(group keyGroup) bool { return 2*(group.weight-group.rowWeight) > totalWeight }) { // Most scans begin at one key.
+		key, err := r.FindSplitKey()
+		if key == nil {
+			return nil, err
+		}
+		return [][]byte{key}, nil
 	}
-	for index := range keys {
-		candidates = append(candidates, weightedKey{bytes.Clone(keys[max(index, second)]), 1})
+	getPartIndex := func(weight uint64) uint64 { return weight * uint64(partCount) / totalWeight }
+	var lowerWeight, lastPartIndex uint64
+	for index, group := range groups {
+		partIndex := getPartIndex(lowerWeight + group.weight/2)
+		if getPartIndex(group.rowWeight) > 0 && group.rowCount >= minHotKeyCount {
+			keys = append(keys, group.key, append(slices.Clip(group.key), 0))
+			partIndex = getPartIndex(lowerWeight + group.weight)
+		} else if index > 0 && partIndex > lastPartIndex {
+			keys = append(keys, group.key)
+		}
+		lowerWeight, lastPartIndex = lowerWeight+group.weight, partIndex
 	}
-	return candidates
+	return slices.DeleteFunc(slices.CompactFunc(keys, bytes.Equal), func(key []byte) bool { return !isInnerKey(r.keys, key) || len(key) > row.MaxKeyBytes }), nil
+}
+
+func isInnerKey(keys row.Range, key []byte) bool {
+	return keys.Contains(key) && !bytes.Equal(key, keys.Start)
 }
 
 func findMedianKey(keys row.Range, candidates []weightedKey) []byte {
-	candidates = slices.DeleteFunc(candidates, func(candidate weightedKey) bool {
-		return !keys.Contains(candidate.key) || bytes.Equal(candidate.key, keys.Start)
-	})
+	candidates = slices.DeleteFunc(candidates, func(candidate weightedKey) bool { return !isInnerKey(keys, candidate.key) })
 	slices.SortFunc(candidates, func(left, right weightedKey) int { return bytes.Compare(left.key, right.key) })
 	var totalWeight, lowerWeight uint64
 	for _, candidate := range candidates {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
@@ -117,6 +118,10 @@ func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *
 		clipped = lagging.clipScan(clipped, reverse, &scratch.query)
 	}
 	previousRowCount := page.GetRowCount()
+	var startTime time.Time
+	if mayBlock {
+		startTime = time.Now()
+	}
 	resumeKey, isEnd, err = scratch.reader.Scan(&scratch.query, clipped, reverse, merge.Limits{RowCount: limits.RowCount, Bytes: limits.Bytes}, page)
 	if invariants.Enabled && err == nil {
 		assertScannedRows(page, previousRowCount, clipped, reverse, resumeKey)
@@ -124,7 +129,7 @@ func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *
 	if _, clippedEnd := getScanBounds(clipped, reverse); isEnd && !bytes.Equal(end, clippedEnd) {
 		resumeKey, isEnd = clippedEnd, false
 	}
-	v.region.counters.scannedRowCount.Add(uint64(page.GetRowCount() - previousRowCount))
+	v.region.countScan(start, page.GetRowCount()-previousRowCount, startTime)
 	resumeKey = page.CopyResumeKey(resumeKey)
 	v.finishRead(scratch, start, err)
 	return resumeKey, isEnd, v.region.expiry.handleOverdueCell(err)

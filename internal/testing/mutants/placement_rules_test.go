@@ -55,9 +55,9 @@ var placementMutants = []mutant{
 		"server", "IgnoresTheAnnouncementOfACompletedMove",
 	},
 	{
-		"a stale report of under-replicated files is fetched again before an eviction",
-		"coordinator/speed_monitor.go", "m.health.refreshRepairSamples()", "",
-		"coordinator", "StaleReportDelaysNoEviction",
+		"a slow server has the load of its peers during its probation",
+		"coordinator/speed_monitor.go", "peerCoreCount = peers.coreCount", "",
+		"coordinator", "ServerThatIsSlowOnlyUnderLoadStaysEvicted",
 	},
 	{
 		"half of a slow response starts a comparison",

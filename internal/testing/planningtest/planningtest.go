@@ -29,7 +29,7 @@ func MakePlanner(servers []*pb.Server, regions []planning.RatedRegion) *planning
 			candidates = append(candidates, &planning.Candidate{Server: server, Load: loads[server.Id], IsEligible: server.State == pb.Server_STATE_ACTIVE})
 		}
 	}
-	return planning.NewPlanner(servers, candidates)
+	return planning.NewPlanner(servers, candidates, len(regions))
 }
 
 // MakeRegions creates regionCount regions on servers, each with one file.

@@ -1,0 +1,158 @@
+package planning
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// Rates are in gets a second, or their equivalent in other requests.
+const (
+	// A server is hot when its rate exceeds the mean by this factor and by minExcessRate.
+	// Below that rate a move costs more than it gains.
+	hotRateFactor = 1.5
+	minExcessRate = 2000
+	// The served rate of a saturated server cannot rise further, so it is hot from a lower factor:
+	// busyRateFactor above busyUtilization, queueingRateFactor if requests queue, and any with both.
+	busyUtilization    = 0.85
+	busyRateFactor     = 1.2
+	queueingRateFactor = 1.1
+	// demandFactor estimates the offered rate of a saturated server from the served one.
+	demandFactor = 1.4
+	// minSustainedShare of the rate of a saturated server must have lasted for two intervals.
+	minSustainedShare = 0.6
+	// The saturation of a server that has given up or received load is outdated for this many report intervals.
+	outdatedIntervalCount = 2.5
+	// For hotMemory, a server that was hot receives no region to even out the counts.
+	// Otherwise a load that comes and goes would empty and fill it each time.
+	hotMemory = 10 * time.Minute
+	// For capacityMemory, the rate that has saturated a server bounds what it receives.
+	capacityMemory = 6 * time.Hour
+)
+
+// loadLimit bounds the server that receives a move. Each is below what makes a server hot.
+type loadLimit struct{ rateFactor, excessRate, utilization float64 }
+
+var (
+	reliefLimit   = loadLimit{1.1, minExcessRate / 4, 0.95}
+	evennessLimit = loadLimit{1.3, minExcessRate / 2, 0.8}
+)
+
+// Saturation is what a server has reported in both of its last two intervals. It is zero for release 0.5.0.
+type Saturation struct {
+	// Utilization is the lower busy fraction of its ProcessorCount processors, and PeakUtilization the higher.
+	Utilization, PeakUtilization, ProcessorCount float64
+	// IsQueueing is set if requests wait long or are refused.
+	IsQueueing bool
+}
+
+// measuredCapacity is the rate that a server served at time, when it was saturated.
+type measuredCapacity struct {
+	rate float64
+	time time.Time
+}
+
+// serverLoad is the load of one server as the planned steps leave it.
+type serverLoad struct {
+	// rate is the served rate times scale, which is demandFactor for a saturated server.
+	rate, scale, utilization float64
+	// capacity is infinite unless it was measured.
+	capacity           float64
+	isHot, isSaturated bool
+}
+
+// clusterLoad describes the mean server.
+type clusterLoad struct {
+	meanRate float64
+	// coresPerRate is the processor time of a request.
+	coresPerRate float64
+}
+
+func (r *Region) getSustainedRate() float64 { return min(r.RequestRate-r.SweepRate, r.PreviousRate) }
+
+// measureLoads compares the rate that has lasted on each server with the higher of the mean's
+// last two. So neither a burst nor the order of the reports, when a load starts or ends, makes a server hot.
+func (b *balancePass) measureLoads() {
+	sustainedRates := make([]float64, len(b.servers))
+	var peakMean, servedRate, busyCoreCount float64
+	var saturatedCount int
+	for index, server := range b.servers {
+		var previousRate float64
+		for _, region := range server.owned {
+			server.rate, previousRate = server.rate+region.RequestRate, previousRate+region.PreviousRate
+			sustainedRates[index] += region.getSustainedRate()
+		}
+		peakMean += max(server.rate, previousRate) / float64(len(b.servers))
+		servedRate, busyCoreCount = servedRate+server.rate, busyCoreCount+server.Saturation.Utilization*server.Saturation.ProcessorCount
+		server.scale = 1
+		if server.Saturation.IsQueueing {
+			saturatedCount++
+		}
+	}
+	b.coresPerRate = busyCoreCount / max(servedRate, minExcessRate)
+	for index, server := range b.servers {
+		sustainedRate := sustainedRates[index]
+		if server.Saturation.ProcessorCount > 0 { // Its reports do not show the regions that it has just received.
+			server.utilization = max(server.Saturation.PeakUtilization, server.rate*b.coresPerRate/server.Saturation.ProcessorCount)
+		}
+		// If most servers queue, the cluster lacks capacity, and moves would only take more of it.
+		server.isSaturated = 2*saturatedCount <= len(b.servers) && sustainedRate > max(minExcessRate, minSustainedShare*server.rate) &&
+			sustainedRate > getSaturatedFactor(server.Saturation)*peakMean && !b.isSaturationOutdated(server)
+		server.isHot = server.isSaturated || sustainedRate > max(hotRateFactor*peakMean, peakMean+minExcessRate)
+		if server.isSaturated {
+			b.capacities[server.Id] = measuredCapacity{server.rate, b.Time}
+			server.scale, server.rate = demandFactor, demandFactor*server.rate
+		} else if capacity := b.capacities[server.Id]; b.Time.Sub(capacity.time) > capacityMemory || sustainedRate > hotRateFactor*capacity.rate {
+			delete(b.capacities, server.Id)
+		}
+		server.capacity = cmp.Or(b.capacities[server.Id].rate, math.Inf(1))
+		if server.isHot {
+			b.hotTimes[server.Id] = b.Time
+		}
+		b.meanRate += server.rate / float64(len(b.servers))
+	}
+}
+
+// getSaturatedFactor returns the multiple of the mean rate above which requests explain saturation.
+func getSaturatedFactor(saturation Saturation) float64 {
+	switch isBusy := saturation.Utilization > busyUtilization; {
+	case isBusy && saturation.IsQueueing: // It may be a smaller machine.
+		return 0
+	case saturation.IsQueueing:
+		return queueingRateFactor
+	case isBusy:
+		return busyRateFactor
+	}
+	return math.Inf(1)
+}
+
+func (b *balancePass) isSaturationOutdated(server *balanceServer) bool {
+	return b.Time.Sub(b.reliefTimes[server.Id]).Seconds() < outdatedIntervalCount*b.ReportInterval.Seconds()
+}
+
+func (b *balancePass) getMaxRate(limit loadLimit) float64 {
+	return max(limit.rateFactor*b.meanRate, b.meanRate+limit.excessRate)
+}
+
+// getProcessorRoom returns the rate that server can add below the utilization of limit.
+func (b *balancePass) getProcessorRoom(server *balanceServer, limit loadLimit) float64 {
+	room := limit.utilization*server.capacity - server.rate
+	if server.Saturation.ProcessorCount == 0 || b.coresPerRate == 0 {
+		return room
+	}
+	// Below minExcessRate, the processors are busy with other work, such as the copies that a new server receives.
+	return min(room, max((limit.utilization-server.utilization)*server.Saturation.ProcessorCount/b.coresPerRate, minExcessRate-server.rate))
+}
+
+// getRoom returns the rate that server can add within limit. It is negative beyond it.
+func (b *balancePass) getRoom(server *balanceServer, limit loadLimit) float64 {
+	return min(b.getMaxRate(limit)-server.rate, b.getProcessorRoom(server, limit))
+}
+
+func (b *balancePass) transferLoad(region *Region, source, target *balanceServer) {
+	rate := region.RequestRate * source.scale
+	source.rate, target.rate = source.rate-rate, target.rate+rate
+	if target.Saturation.ProcessorCount > 0 {
+		target.utilization += rate * b.coresPerRate / target.Saturation.ProcessorCount
+	}
+}

@@ -1,0 +1,154 @@
+package planning
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// A split by load makes at most maxPartCount parts, of at least minPartRate and minPartShare of the mean server's rate.
+	maxPartCount, minPartRate, minPartShare = 128, 250, 0.04
+	// Only a region with minSplitShare of its server's load is split. If a smaller one fits nowhere, the cluster lacks capacity.
+	minSplitShare = 0.15
+	// A region with indivisibleShare of its requests on one row has no split that spreads them.
+	indivisibleShare = 0.9
+	// A saturated server keeps only the indivisible region that has isolationShare of its load.
+	isolationShare = 0.6
+	// A region that no server has room for moves only if its target then has this share of the source's load.
+	maxExchangeShare = 0.8
+	// The copy of a region below smallRegionBytes is no reason to prefer a server with its files.
+	smallRegionBytes = 16 << 20
+	// maxPendingStepCount bounds the steps of earlier passes that a receiver may still be executing.
+	maxPendingStepCount = 8
+)
+
+// planRelief takes load from the hot servers, the hottest first.
+func (b *balancePass) planRelief() {
+	sources := slices.DeleteFunc(slices.Clone(b.servers), func(server *balanceServer) bool { return !server.isHot })
+	slices.SortStableFunc(sources, func(left, right *balanceServer) int { return cmp.Compare(right.rate, left.rate) })
+	for _, source := range sources {
+		slices.SortStableFunc(source.owned, func(left, right *Region) int { return cmp.Compare(right.RequestRate, left.RequestRate) })
+		moveCount := len(b.Moves)
+		if busiest := source.owned[0]; source.isSaturated && !isDivisible(busiest) && busiest.getSustainedRate()*source.scale > isolationShare*source.rate {
+			b.planIsolation(source, busiest)
+		} else {
+			b.planLoadSteps(source)
+		}
+		for _, move := range b.Moves[moveCount:] { // A target first works off the backlog that comes with the region.
+			b.reliefTimes[source.Id], b.reliefTimes[move.Target.Id] = b.Time, b.Time
+		}
+	}
+}
+
+func isDivisible(region *Region) bool {
+	return region.CanSplit && !region.HasMovingLoad && region.HottestRowShare < indivisibleShare && !isSingleRow(region)
+}
+
+func isSingleRow(region *Region) bool {
+	suffix, hasPrefix := bytes.CutPrefix(region.Route.EndKey, region.Route.StartKey)
+	return hasPrefix && string(suffix) == "\x00"
+}
+
+// planIsolation splits the hot row of busiest from its neighbors, and then moves all other regions of source away.
+func (b *balancePass) planIsolation(source *balanceServer, busiest *Region) {
+	if busiest.HottestRowShare >= indivisibleShare && busiest.CanSplit && !busiest.IsPinned && !isSingleRow(busiest) {
+		b.addSplit(Split{busiest, true, 2})
+		return
+	}
+	for _, region := range source.owned[1:] {
+		if region.IsPinned || source.moveCount >= maxUrgentMovesPerServer {
+			continue
+		}
+		// The server's share of the load is gone, so the others may exceed the mean.
+		if target := b.selectReceiver(source, region, maxExchangeShare*source.rate); target != nil {
+			b.addOwnerMove(region, target, "another region saturates its owner")
+		}
+	}
+}
+
+// planLoadSteps brings source down to its limit. It splits the regions that no server
+// has room for, and moves others only in a pass without such a split.
+func (b *balancePass) planLoadSteps(source *balanceServer) {
+	maxRate, maxMoveCount := b.getMaxRate(reliefLimit), 2*maxMovesPerServer
+	if source.isSaturated {
+		maxRate, maxMoveCount = min(b.meanRate, source.rate/demandFactor*reliefLimit.utilization), maxUrgentMovesPerServer
+	}
+	if b.planLoadSplits(source, source.rate-maxRate) {
+		return
+	}
+	for _, region := range source.owned {
+		rate, excessRate := region.RequestRate*source.scale, source.rate-maxRate
+		// The small regions that remain could not remove the excess.
+		if excessRate <= 0 || source.moveCount >= maxMoveCount || rate < excessRate/float64(4*maxMoveCount) {
+			return
+		}
+		if !isSteady(region) {
+			continue
+		}
+		target := b.selectReceiver(source, region, b.getMaxRate(reliefLimit))
+		if target == nil && (!isDivisible(region) || rate < max(2*minPartRate, minSplitShare*source.rate)) {
+			target = b.selectReceiver(source, region, maxExchangeShare*source.rate)
+		}
+		if target != nil {
+			b.addOwnerMove(region, target, "its owner is hot")
+		}
+	}
+}
+
+// isSteady reports whether a step for region would still help when it has ended.
+func isSteady(region *Region) bool {
+	return !region.IsPinned && 4*region.getSustainedRate() > region.RequestRate
+}
+
+// planLoadSplits reports whether it has planned any.
+func (b *balancePass) planLoadSplits(source *balanceServer, excessRate float64) bool {
+	var maxRoom, totalRoom float64
+	for _, server := range b.servers {
+		if room := b.getRoom(server, reliefLimit); room > 0 && server != source {
+			maxRoom, totalRoom = max(maxRoom, room), totalRoom+room
+		}
+	}
+	splitCount, partRate := 0, max(minPartRate, minPartShare*b.meanRate)
+	for _, region := range source.owned {
+		rate := region.RequestRate * source.scale
+		if excessRate <= 0 || rate <= maxRoom || rate < max(2*partRate, minSplitShare*source.rate) || maxRoom < partRate {
+			break
+		}
+		if isSteady(region) && isDivisible(region) {
+			// Three parts for the mean room leave slack for unequal ones. Many parts divide evenly among all servers.
+			partCount := int(min(math.Ceil(3*rate*float64(len(b.servers)-1)/totalRoom), rate/partRate, maxPartCount))
+			if partCount > len(b.servers) {
+				partCount = min(partCount, 4*len(b.servers)) / len(b.servers) * len(b.servers)
+			}
+			b.addSplit(Split{region, true, max(partCount, 2)})
+			excessRate, splitCount = excessRate-rate, splitCount+1
+		}
+	}
+	return splitCount > 0
+}
+
+// selectReceiver returns the least loaded server that stays within maxRate and its processors, or nil.
+// It prefers one that needs no large copy.
+func (b *balancePass) selectReceiver(source *balanceServer, region *Region, maxRate float64) (best *balanceServer) {
+	rate, isLarge := region.RequestRate*source.scale, getCopyBytes(region) > smallRegionBytes
+	// The share of an idle region keeps all of them from going to one server.
+	getScore := func(server *balanceServer) float64 {
+		score := server.rate + float64(server.moveCount)*max(b.meanRate, minExcessRate)/float64(len(source.owned))/2
+		if !slices.Contains(region.Manifest.ReplicaServerIds, server.Id) {
+			if score++; isLarge || rate < minPartRate/2 {
+				score += math.MaxUint32
+			}
+		}
+		return score
+	}
+	for _, server := range b.servers {
+		hasBudget := server.PendingStepCount < maxPendingStepCount && (server.hasBudget(maxUrgentMovesPerServer) || slices.Contains(region.Manifest.ReplicaServerIds, server.Id))
+		if hasBudget && !server.isHot && !server.IsConnectingClients && server.rate+rate <= maxRate && rate <= b.getProcessorRoom(server, reliefLimit) &&
+			b.hasSpace(server, region) && (best == nil || getScore(server) < getScore(best)) {
+			best = server
+		}
+	}
+	return best
+}
