@@ -33,6 +33,8 @@ type AggregateOptions struct {
 	// Int64 reads values as 8-byte big-endian integers, such as those of
 	// [Mutation.Increment], instead of decimal text such as "-12.5" or "1e-3".
 	Int64 bool
+	// KeyTimes is as in [ScanOptions].
+	KeyTimes TimeRange
 }
 
 // Group is the aggregate of the rows whose keys have one prefix.
@@ -49,7 +51,12 @@ type Group struct {
 
 // Count returns the number of rows in keys. It reads them as [Table.Aggregate] does.
 func (t *Table) Count(ctx context.Context, keys Range) (rowCount int64, err error) {
-	job := aggregation{table: t, selection: Selection{KeysOnly: true}}
+	return t.CountKeyTimes(ctx, keys, TimeRange{})
+}
+
+// CountKeyTimes is [Table.Count] with the KeyTimes of [ScanOptions].
+func (t *Table) CountKeyTimes(ctx context.Context, keys Range, times TimeRange) (rowCount int64, err error) {
+	job := aggregation{table: t, selection: Selection{KeysOnly: true}, keyTimes: times}
 	err = job.yieldGroups(ctx, keys, func(group *aggregate.Group) bool {
 		rowCount = group.Count
 		return true
@@ -72,6 +79,7 @@ func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOpti
 			IsIntervalEnd: options.IntervalEnd,
 		},
 		selection: Selection{Columns: []Column{{Family: []byte(options.Family), Qualifier: []byte(options.Qualifier)}}, MaxVersions: 1},
+		keyTimes:  options.KeyTimes,
 	}
 	if options.Int64 {
 		job.query.Encoding = aggregate.EncodingInt64
@@ -96,10 +104,28 @@ type aggregation struct {
 	table     *Table
 	query     aggregate.Query
 	selection Selection
+	keyTimes  TimeRange
 }
 
 func (a *aggregation) appendRequest(scan *clientrpc.ScanRequest, payload []byte) []byte {
 	return (&clientrpc.AggregateRequest{Query: a.query, Scan: *scan}).Append(payload)
+}
+
+// prepareRead returns nil if no key has a time in keyTimes.
+func (a *aggregation) prepareRead(ctx context.Context) (*partitionedRead, error) {
+	if a.keyTimes.IsUnbounded() {
+		return &partitionedRead{table: a.table, selection: a.selection, method: rpc.MethodAggregate, appendRequest: a.appendRequest}, nil
+	}
+	query, err := a.table.selectKeyTimes(ctx, a.keyTimes)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := aggregate.NewPlan(query)
+	if err != nil || len(plan.Ranges) == 0 {
+		return nil, err
+	}
+	plan.Query = &a.query
+	return a.table.newPlanRead(plan, a.selection)
 }
 
 // yieldGroups adds the partial groups of adjacent pages, and yields the complete ones.
@@ -107,8 +133,11 @@ func (a *aggregation) yieldGroups(ctx context.Context, keys Range, yield func(*a
 	if err := cmp.Or(a.query.Validate(), a.selection.Validate(), keys.Validate()); err != nil || keys.IsEmpty() {
 		return err
 	}
+	read, err := a.prepareRead(ctx)
+	if read == nil || err != nil {
+		return err
+	}
 	var group, next aggregate.Group
-	read := partitionedRead{table: a.table, selection: a.selection, method: rpc.MethodAggregate, appendRequest: a.appendRequest}
 	for encoded, err := range read.fetchChunks(ctx, keys) {
 		if err != nil {
 			// The detail names the group of an invalid row, so the previous group is complete.

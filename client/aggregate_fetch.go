@@ -1,21 +1,26 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
+	"math"
+	"sort"
 	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
 	// maxConcurrentPartitionCount bounds the partitions that an aggregation reads at once.
 	maxConcurrentPartitionCount = 32
 	// aggregatePageBytes is the size of the selected rows that one request reduces. A get
-	// can wait for one such page; see journal/queries.md.
-	aggregatePageBytes = largestPageBytes
+	// can wait for one such page; see journal/queries.md. A server of this release also bounds its time.
+	aggregatePageBytes, selectPageBytes = largestPageBytes, 2 << 20
 	// groupChunkBytes is the size of unread groups at which a partition waits for the caller.
 	groupChunkBytes = 256 << 10
 )
@@ -26,6 +31,12 @@ const (
 type partitionedRead struct {
 	table     *Table
 	selection Selection
+	// ranges, unless nil, are sorted and disjoint, and have all keys that are needed.
+	ranges    []row.Range
+	isReverse bool
+	// isSequential requests each page only when the caller needs it. firstPageRows, unless 0, then bounds the first.
+	isSequential  bool
+	firstPageRows int
 	// method answers the payload of appendRequest with groups, which summarize a page.
 	method        rpc.Method
 	appendRequest func(scan *clientrpc.ScanRequest, payload []byte) []byte
@@ -53,34 +64,93 @@ func (s serverSlot) runRequest(sendRequest func()) {
 	sendRequest()
 }
 
-// fetchChunks yields the encoded groups of the pages of keys, in key order.
+// findRanges returns the part of p.ranges that keys overlaps.
+func (p *partitionedRead) findRanges(keys row.Range) []row.Range {
+	ranges := p.ranges[sort.Search(len(p.ranges), func(index int) bool { return p.ranges[index].EndsAfter(keys.Start) }):]
+	return ranges[:sort.Search(len(ranges), func(index int) bool { return !keys.EndsAfter(ranges[index].Start) })]
+}
+
+// clipKeys returns the keys from the first to the last of ranges, or those of the first maxCount in the order of the read.
+func (p *partitionedRead) clipKeys(keys Range, maxCount int) (_ Range, hasKeys bool) {
+	ranges := p.findRanges(row.Range(keys))
+	if count := min(len(ranges), maxCount); count == 0 {
+		return keys, p.ranges == nil && !keys.IsEmpty()
+	} else if p.isReverse {
+		ranges = ranges[len(ranges)-count:]
+	} else {
+		ranges = ranges[:count]
+	}
+	return keys.Intersect(Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}), true
+}
+
+// takePartition removes the next partition from keys, which is a result of clipKeys.
+func (p *partitionedRead) takePartition(ctx context.Context, keys *Range) (_ *scanCursor, serverID uint64, hasRest bool, _ error) {
+	destination, err := p.table.findRoute(ctx, keys.Start)
+	partition, _ := p.clipKeys(*keys, aggregate.MaxRangeCount)
+	if rest, found := p.table.skipRegion(partition, p.isReverse); found && p.isReverse {
+		partition.Start = rest.End
+		destination, err = p.table.findRoute(ctx, partition.Start)
+	} else if found {
+		partition.End = rest.Start
+	}
+	if hasRest = !bytes.Equal(partition.Start, keys.Start); hasRest {
+		*keys, hasRest = p.clipKeys(Range{Start: keys.Start, End: partition.Start}, math.MaxInt)
+	} else if hasRest = !bytes.Equal(partition.End, keys.End); hasRest {
+		*keys, hasRest = p.clipKeys(Range{Start: partition.End, End: keys.End}, math.MaxInt)
+	}
+	cursor := &scanCursor{table: p.table, options: ScanOptions{Selection: &p.selection, Reverse: p.isReverse}, keys: partition}
+	return cursor, destination.location.ServerID, hasRest, err
+}
+
+// fetchSequentially is fetchChunks on the caller's goroutine.
+func (p *partitionedRead) fetchSequentially(ctx context.Context, keys Range, yield func([]byte, error) bool) {
+	var identity tableIdentity
+	for hasRest, pageRows := true, p.firstPageRows; hasRest; {
+		cursor, _, hasMore, err := p.takePartition(ctx, &keys)
+		cursor.identity = identity
+		for isLast := false; err == nil && !isLast; pageRows = 0 {
+			var encoded []byte
+			cursor.options.PageRows = pageRows
+			if encoded, isLast, err = p.appendPage(ctx, cursor, nil); err == nil && !yield(encoded, nil) {
+				return
+			}
+		}
+		if identity, hasRest = cursor.identity, hasMore; err != nil {
+			yield(nil, err)
+			return
+		}
+	}
+}
+
+// fetchChunks yields the encoded results of the pages of keys, in the order of the read.
 func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
+		keys, hasRest := p.clipKeys(keys, math.MaxInt)
+		if p.firstPageRows == 0 {
+			ctx = beginBulkRead(ctx)
+		}
+		if hasRest && p.isSequential {
+			p.fetchSequentially(ctx, keys, yield)
+			return
+		}
 		var workers sync.WaitGroup
 		defer workers.Wait()
-		ctx, cancel := context.WithCancel(beginBulkRead(ctx))
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var identity tableIdentity
 		slots := map[uint64]serverSlot{}
-		var queue []chan groupChunk
-		for hasRest := true; hasRest || len(queue) > 0; queue = queue[1:] {
+		for queue := []chan groupChunk(nil); hasRest || len(queue) > 0; queue = queue[1:] {
 			for hasRest && len(queue) < maxConcurrentPartitionCount {
-				destination, err := p.table.findRoute(ctx, keys.Start)
-				if err != nil {
+				cursor, serverID, hasMore, err := p.takePartition(ctx, &keys)
+				if hasRest = hasMore; err != nil {
 					yield(nil, err)
 					return
 				}
-				serverID := destination.location.ServerID
 				if slots[serverID] == nil {
 					slots[serverID] = make(serverSlot, 1)
 				}
-				cursor := scanCursor{table: p.table, options: ScanOptions{Selection: &p.selection}, keys: keys}
-				keys, hasRest = p.table.skipRegion(keys, false)
-				if hasRest {
-					cursor.keys.End = keys.Start
-				}
 				chunks, slot := make(chan groupChunk), slots[serverID]
-				workers.Go(func() { p.readPartition(ctx, &cursor, slot, chunks) })
+				workers.Go(func() { p.readPartition(ctx, cursor, slot, chunks) })
 				queue = append(queue, chunks)
 			}
 			for chunk := range queue[0] {
@@ -121,6 +191,9 @@ func (p *partitionedRead) readPartition(ctx context.Context, cursor *scanCursor,
 // appendPage appends the groups of the next page, and advances cursor past it.
 func (p *partitionedRead) appendPage(ctx context.Context, cursor *scanCursor, encoded []byte) (extended []byte, isLast bool, err error) {
 	request := cursor.newRequest(cursor.keys, aggregatePageBytes)
+	if p.method == rpc.MethodSelect {
+		request.MaxBytes = selectPageBytes
+	}
 	reply, destination, err := p.table.sendRouted(ctx, p.method, request.Target, nil, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
 			request.Target = target

@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 
 	"github.com/kobalt-grid/regiondb/internal/client/hook"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // extensions has the functions of package internal/client/extension, which documents them and
@@ -41,6 +44,14 @@ func (extensions) GetClusterID(t *Table, ctx context.Context) (uint64, error) {
 func (extensions) RecordRangeDeletion(t *Table, ctx context.Context, keys Range) error {
 	deletion := &pb.RangeDeletion{StartKey: keys.Start, EndKey: keys.End}
 	return t.applyChange(ctx, "record a deletion from", &pb.AdminRequest{Operation: &pb.AdminRequest_RecordRangeDeletion{RecordRangeDeletion: deletion}})
+}
+
+func (extensions) Select(t *Table, ctx context.Context, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+	return t.selectRows(ctx, Range{}, query)
+}
+
+func (extensions) SelectWithin(t *Table, ctx context.Context, keys Range, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+	return t.selectRows(ctx, keys, query)
 }
 
 func (extensions) GetStoredTable(info TableInfo) *pb.Table { return info.stored }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -70,6 +71,9 @@ func (s *multiScan) newCursor(keys Range) scanCursor {
 func (s *multiScan) prepareEntries() error {
 	if err := s.options.validateLimit(); err != nil {
 		return s.table.wrapError("scan from", nil, err)
+	}
+	if !s.options.KeyTimes.IsUnbounded() {
+		return s.table.wrapError("scan from", nil, fmt.Errorf("KeyTimes is only for Scan: %w", ErrInvalid))
 	}
 	cursor := s.newCursor(Range{})
 	s.request, s.entries = cursor.newRequest(cursor.keys, cursor.pageBytes), make([]batchEntry, len(s.ranges))

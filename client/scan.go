@@ -41,6 +41,9 @@ type ScanOptions struct {
 	// Limit bounds the number of rows, unless it is 0.
 	Limit     int
 	Selection *Selection
+	// KeyTimes selects the rows by the first timestamp in the key of the table's [TableSchema]. The servers
+	// skip the other times of each prefix. [Table.MultiScan] refuses it.
+	KeyTimes TimeRange
 	// PageRows and PageBytes bound one reply of a server. Zero selects the default.
 	PageRows, PageBytes int
 	// OnEmptyPage, if set, is called in order with the rows for each page that has
@@ -70,6 +73,12 @@ func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.
 			return
 		}
 		if keys.IsEmpty() {
+			return
+		}
+		if !options.KeyTimes.IsUnbounded() {
+			if err := t.scanKeyTimes(ctx, keys, options, yield); err != nil {
+				yield(Row{}, t.wrapError("scan from", keys.Start, err))
+			}
 			return
 		}
 		pageBytes := firstPageBytes

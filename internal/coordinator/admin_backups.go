@@ -23,7 +23,7 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 	source := begin.GetTable()
 	create := &pb.CreateTable{Families: source.GetSchema().GetFamilies(), Attributes: source.GetAttributes(), ErasureDeadlineMicroseconds: source.GetSchema().GetErasureDeadlineMicroseconds()}
 	table, _, err := defineTable(source.GetName(), 0, create)
-	if err := cmp.Or(err, a.checkErasureDeadline(create.ErasureDeadlineMicroseconds)); err != nil {
+	if err := cmp.Or(err, a.checkErasureDeadline(create.ErasureDeadlineMicroseconds), a.checkTableSchema(create.Attributes)); err != nil {
 		return err
 	}
 	if _, _, err := defineTable(request.Table, 0, nil); err != nil {

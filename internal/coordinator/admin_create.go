@@ -17,7 +17,7 @@ import (
 
 func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, create *pb.CreateTable) error {
 	definition, startKeys, err := defineTable(request.Table, request.RequestId, create)
-	if err := cmp.Or(err, a.checkChangeRetention(create.GetChangeRetentionMicroseconds()), a.checkErasureDeadline(create.GetErasureDeadlineMicroseconds())); err != nil {
+	if err := cmp.Or(err, a.checkChangeRetention(create.GetChangeRetentionMicroseconds()), a.checkErasureDeadline(create.GetErasureDeadlineMicroseconds()), a.checkTableSchema(create.GetAttributes())); err != nil {
 		return err
 	}
 	return a.buildTable(ctx, request, definition, len(startKeys), func(table metastore.Table) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // findTable returns the complete table with name.
@@ -66,7 +67,7 @@ func (a *admin) updateReadyTable(ctx context.Context, request *pb.AdminRequest, 
 func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter *pb.AlterTable) error {
 	alter = cmp.Or(alter, &pb.AlterTable{})
 	table, err := a.findAuthorizedTable(request)
-	if err := cmp.Or(err, a.checkChangeRetention(alter.GetChangeRetentionMicroseconds()), a.checkErasureDeadline(alter.GetErasureDeadlineMicroseconds())); err != nil {
+	if err := cmp.Or(err, a.checkChangeRetention(alter.GetChangeRetentionMicroseconds()), a.checkErasureDeadline(alter.GetErasureDeadlineMicroseconds()), a.checkTableSchema(alter.SetAttributes)); err != nil {
 		return err
 	}
 	if err := a.waitForChangeTime(ctx, table, alter); err != nil {
@@ -86,14 +87,15 @@ func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter 
 			if err := a.recordAttributeChange(table, alter.SetAttributes); err != nil {
 				return err
 			}
-			return applyAlteration(table, alter)
+			return cmp.Or(applyAlteration(table, alter), checkSchemaFamilies(table, alter))
 		})
 		if err == nil && altered.Schema.Version > appliedVersion {
 			a.events.recordEvent("alter", "", "changed table %s to schema version %d", table.Name, altered.Schema.Version)
 		}
 		return err
 	})
-	if _, changesProtection := alter.GetSetAttributes()[row.ProtectionAttribute]; (changesProtection || alter.NewWriterToken != nil || alter.MinSourceClock != 0) && err == nil {
+	_, changesColumns := alter.GetSetAttributes()[schema.Attribute]
+	if _, changesProtection := alter.GetSetAttributes()[row.ProtectionAttribute]; (changesProtection || changesColumns || alter.NewWriterToken != nil || alter.MinSourceClock != 0) && err == nil {
 		err = a.waitForCatalogReplicas(ctx)
 	}
 	if err != nil {

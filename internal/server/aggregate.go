@@ -1,14 +1,22 @@
 package server
 
 import (
-	"bytes"
+	"errors"
 	_ "time/tzdata" // A query may name a zone, and the host may have no zone database.
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
+)
+
+const (
+	// maxInlineSelectBytes bounds a short select that the event loop decodes.
+	maxInlineSelectBytes = 2 << 10
+	// planMemoryRatio is about the memory of a decoded and compiled plan, for each byte of a request.
+	planMemoryRatio, maxPlanMemoryBytes = 16, 4 << 20
 )
 
 // appendAggregate answers as appendScan does, with the page's groups in place of its rows.
@@ -20,35 +28,75 @@ func (r *reader) appendAggregate(reply, payload []byte) ([]byte, error) {
 	if err := request.Decode(payload); err != nil {
 		return reply, err
 	}
-	reducer := &aggregate.Reducer{Query: request.Query}
+	return r.appendReducedPage(reply, &request.Scan, aggregate.NewReducer(&aggregate.Plan{Query: &request.Query, Select: aggregate.Select{IsReverse: request.Scan.Reverse}}))
+}
+
+// appendSelect answers as appendScan does, with the results of a plan in place of the page's rows.
+func (r *reader) appendSelect(reply, payload []byte) ([]byte, error) {
+	if !r.from.mayBlock() && len(payload) > maxInlineSelectBytes {
+		return reply, region.ErrWouldBlock
+	}
+	var request clientrpc.SelectRequest
+	if err := request.Decode(payload); err != nil {
+		return reply, err
+	}
+	if !r.from.mayBlock() && request.Scan.MaxRows > maxInlineRows {
+		return reply, region.ErrWouldBlock
+	}
+	if err := r.memory.Charge(min(planMemoryRatio*len(request.Plan), maxPlanMemoryBytes)); err != nil {
+		return reply, err
+	}
+	plan, err := aggregate.DecodePlan(request.Plan, request.Ranges)
+	if err != nil {
+		return reply, rpc.Errorf(rpc.CodeInvalid, "%w", err)
+	}
+	if plan.IsReverse != request.Scan.Reverse || request.Scan.Target.TableID == clientrpc.SystemTableID {
+		return reply, rpc.Errorf(rpc.CodeInvalid, "a select has another direction than its scan, or reads the system table")
+	}
+	extended, err := r.appendReducedPage(reply, &request.Scan, aggregate.NewReducer(plan))
+	if errors.Is(err, errNeedsAllFiles) {
+		reducer := aggregate.NewReducer(plan)
+		reducer.ReadsAllFiles = true
+		return r.appendReducedPage(reply, &request.Scan, reducer)
+	}
+	return extended, err
+}
+
+var errNeedsAllFiles = errors.New("a file that the skip scan left out may delete the row that does not fit")
+
+func (r *reader) appendReducedPage(reply []byte, request *clientrpc.ScanRequest, reducer *aggregate.Reducer) ([]byte, error) {
 	r.reducer = reducer
 	defer func() { r.reducer = nil }()
-	return r.appendScanPage(reply, &request.Scan, func(scanReply []byte) ([]byte, error) {
-		groups, trailer, err := clientrpc.DecodeScanReply(scanReply)
+	return r.appendScanPage(reply, request, func(scanReply []byte) ([]byte, error) {
+		results, trailer, err := clientrpc.DecodeScanReply(scanReply)
 		if err != nil {
 			return scanReply, err
 		}
-		if request.Scan.Target.TableID == clientrpc.SystemTableID {
-			groups = reducePage(reducer, groups)
+		if request.Target.TableID == clientrpc.SystemTableID {
+			results = reducePage(reducer, results)
+		} else if table := r.server.catalog.GetSnapshot().GetTable(request.Target.TableID); reducer.Schema != nil && table != nil &&
+			string(table.Attributes[schema.Attribute]) != reducer.Schema.GetEncoding() {
+			return results, rpc.Errorf(rpc.CodeInvalid, "%w", schema.ErrChanged)
 		}
-		trailer.ResumeKey = bytes.Clone(trailer.ResumeKey) // The last group overwrites it.
-		groups, err = reducer.FinishPage(groups)
-		if err != nil && (reducer.ValidRowCount == 0 || request.Scan.Reverse) {
-			refusal := rpc.Errorf(rpc.CodeInvalid, "%w", err)
-			refusal.Detail = reducer.InvalidPrefix
-			return groups, refusal
-		} else if err != nil { // The next page reports it.
-			trailer.ResumeKey, trailer.IsEnd, trailer.RowCount = reducer.InvalidKey, false, reducer.ValidRowCount
+		trailer.ResumeKey, trailer.IsEnd = reducer.GetResumeKey(request.Range, trailer.ResumeKey, trailer.IsEnd)
+		trailer.RowCount = reducer.ValidRowCount
+		// A page with rows ends before one that does not fit, and the next page reports that.
+		if results, err = reducer.FinishPage(results); err == nil || reducer.ValidRowCount > 0 {
+			return clientrpc.AppendScanTrailer(results, trailer), nil
+		} else if reducer.GetSuffixRange().Format != 0 {
+			return results, errNeedsAllFiles
 		}
-		return clientrpc.AppendScanTrailer(groups, trailer), nil
+		refusal := rpc.Errorf(rpc.CodeInvalid, "%w", err)
+		refusal.Detail = reducer.InvalidPrefix
+		return results, refusal
 	})
 }
 
-// reducePage returns the complete groups of a page of the catalog, which no merge produces.
-func reducePage(reducer row.Reducer, page []byte) (groups []byte) {
+// reducePage returns the results of a page of the catalog, which no merge produces.
+func reducePage(reducer row.Reducer, page []byte) (results []byte) {
 	var rows row.PageReader
 	for rows.Reset(page); rows.Next(); {
-		groups = reducer.ReduceRow(groups, &rows.Row)
+		results = reducer.ReduceRow(results, &rows.Row)
 	}
-	return groups
+	return results
 }

@@ -74,6 +74,7 @@ func (s *Server) serveClients() {
 	handleRead(rpc.MethodScan, (*reader).appendScan)
 	handleRead(rpc.MethodMultiScan, (*reader).appendMultiScan)
 	handleRead(rpc.MethodAggregate, (*reader).appendAggregate)
+	handleRead(rpc.MethodSelect, (*reader).appendSelect)
 	handleRead(rpc.MethodSampleKeys, (*reader).appendKeySamples)
 	handleRead(rpc.MethodReadChanges, (*reader).appendChangePages)
 	handleRead(rpc.MethodExplainGet, (*reader).appendExplainedGet)

@@ -29,6 +29,16 @@ var (
 	WithRestoredAccess = functions.WithRestoredAccess
 )
 
+// The functions of typed queries.
+var (
+	// Select yields the rows or the partial groups of a query, in a slice that it reuses. It reads
+	// each row as Scan does. A row that does not fit the schema is an ErrInvalid that names it, and
+	// an outdated schema is one with the text of schema.ErrChanged.
+	Select = functions.Select
+	// SelectWithin is Select for the rows of a key range.
+	SelectWithin = functions.SelectWithin
+)
+
 // The functions of the consumers of the change feed.
 var (
 	// GetStoredTable returns the record from which a TableInfo was decoded.

@@ -100,7 +100,7 @@ func (c *Call) ReserveGoroutine() bool {
 func selectReserve(method Method) admission.Reserve {
 	switch method {
 	case MethodGet, MethodMultiGet, MethodExplainGet, MethodPinRow, MethodGetPinned,
-		MethodScan, MethodMultiScan, MethodCompactScan, MethodAggregate, MethodSampleKeys, MethodReadChanges:
+		MethodScan, MethodMultiScan, MethodCompactScan, MethodAggregate, MethodSelect, MethodSampleKeys, MethodReadChanges:
 		return admission.ReadReserve
 	default:
 		return admission.CallReserve

@@ -27,6 +27,7 @@ const (
 	MethodWatchServer Method = 19
 	MethodAdmin       Method = 20
 	MethodGetCounters Method = 21
+	MethodSelect      Method = 28
 	MethodSampleKeys  Method = 29
 	MethodCompactScan Method = 30
 	MethodReadChanges Method = 31

@@ -1,8 +1,9 @@
-// Package aggregate reduces the rows of a scan to the count, sum, minimum and maximum of
-// each key prefix or period of time, and encodes those groups.
+// Package aggregate is the one evaluator of counts, aggregates and typed queries. A client turns
+// a Select into a Plan, and a server runs a Reducer over each page of the scan.
 //
 // Invariants:
-//   - Arithmetic is exact: no operation rounds or overflows.
-//   - The rows of a group are adjacent in key order, so adding adjacent groups gives
-//     the same result wherever the pages end.
+//   - Numeric arithmetic is exact: no operation rounds or overflows.
+//   - A page's result covers exactly the keys before its resume key, so the combined result is
+//     the same wherever the pages end.
+//   - A row has the same effect whether it arrives alone or in a vector.
 package aggregate

@@ -8,6 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func (r *Reducer) buildName(key []byte) ([]byte, error) {
+	err := r.readQueryKey(key)
+	r.evaluateGroupKeys()
+	return appendGroupPrefix(nil, r.rowKeys), err
+}
+
 // The zones skip or repeat midnight, have offsets of half an hour, skip a day, or change within an hour.
 func TestPeriodStartsWhereLocalLabelChanges(t *testing.T) {
 	for zone, year := range map[string]int{
@@ -18,13 +24,13 @@ func TestPeriodStartsWhereLocalLabelChanges(t *testing.T) {
 			query := Query{PrefixLength: 2, Period: period, TimeZone: zone}
 			location, err := query.LoadLocation()
 			require.NoError(t, err)
-			var namer periodNamer
+			namer := NewReducer(&Plan{Query: &query})
 			expectedStart := time.Date(year, 1, 1, 0, 0, 0, 0, location)
 			for local := expectedStart; local.Year() <= year || local.YearDay() < 3; local = local.Add(15 * time.Minute) {
 				if local.Format(layout) != expectedStart.Format(layout) {
 					expectedStart = local
 				}
-				name, err := namer.buildName(&query, fmt.Appendf(nil, "42#%d", local.UnixMilli()))
+				name, err := namer.buildName(fmt.Appendf(nil, "42#%d", local.UnixMilli()))
 				require.NoError(t, err)
 				keyPrefix, start, err := CutStartTime(name)
 				require.NoError(t, err)
@@ -40,12 +46,12 @@ func TestIntervalEndCountsInPeriodOfItsInterval(t *testing.T) {
 	for _, zone := range []string{"Europe/Berlin", "America/Havana", "UTC+05:30"} {
 		for _, period := range []Period{PeriodHour, PeriodDay, PeriodMonth} {
 			byStart, byEnd := Query{Period: period, TimeZone: zone}, Query{Period: period, TimeZone: zone, IsIntervalEnd: true}
-			var startNamer, endNamer periodNamer
+			startNamer, endNamer := NewReducer(&Plan{Query: &byStart}), NewReducer(&Plan{Query: &byEnd})
 			for start := time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC); start.Year() == 2024; start = start.Add(15 * time.Minute) {
-				expected, err := startNamer.buildName(&byStart, fmt.Append(nil, start.Unix()))
+				expected, err := startNamer.buildName(fmt.Append(nil, start.Unix()))
 				require.NoError(t, err)
 				for _, end := range []int64{start.UnixMilli() + 1, start.Unix() + 900, 1000 * (start.Unix() + 900)} {
-					actual, err := endNamer.buildName(&byEnd, fmt.Append(nil, end))
+					actual, err := endNamer.buildName(fmt.Append(nil, end))
 					require.NoError(t, err)
 					require.Equal(t, expected, actual, "%s in %s: %d", period, zone, end)
 				}

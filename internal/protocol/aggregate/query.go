@@ -1,11 +1,12 @@
 package aggregate
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // Encoding is how a cell's value represents a number. The values are part of the
@@ -21,7 +22,17 @@ const (
 	EncodingInt64
 )
 
-// Query says how to reduce rows. The value of a row is that of its first cell.
+const (
+	// hasPeriodFlag is added to the value encoding of a query with a period. A server
+	// without periods therefore refuses it as one with an unknown encoding.
+	hasPeriodFlag = 64
+	// intervalEndSuffix follows the period of a query with IsIntervalEnd. A server of release 0.5.0
+	// therefore refuses it as one with an unknown period.
+	intervalEndSuffix = " by interval end"
+	secondsDigitCount = 10
+)
+
+// Query reduces rows to one Group for each key prefix, and needs no schema. The value of a row is that of its first cell.
 type Query struct {
 	Encoding Encoding
 	// PrefixLength is the number of leading key bytes that name a row's group.
@@ -45,26 +56,96 @@ func (q Query) Validate() error {
 	return err
 }
 
-func (e Encoding) parseValue(value []byte) (number Number, isValid bool) {
-	switch {
-	case e == EncodingDecimal:
-		return parseDecimal(value)
-	case e == EncodingInt64 && len(value) == 8:
-		return Number{small: int64(binary.BigEndian.Uint64(value))}, true
-	default:
-		return number, e == EncodingNone
+// Append appends what ReadQuery reads.
+func (q Query) Append(buffer []byte) []byte {
+	if q.Period == "" {
+		buffer = binary.AppendUvarint(buffer, uint64(q.Encoding))
+	} else {
+		buffer = binary.AppendUvarint(buffer, uint64(q.Encoding|hasPeriodFlag))
+		period := []byte(q.Period)
+		if q.IsIntervalEnd {
+			period = append(period, intervalEndSuffix...)
+		}
+		buffer = row.AppendBytes(row.AppendBytes(buffer, period), []byte(q.TimeZone))
+	}
+	return binary.AppendUvarint(buffer, uint64(q.PrefixLength))
+}
+
+// ReadQuery does not validate its result.
+func ReadQuery(decoder *row.Decoder) *Query {
+	query := &Query{Encoding: Encoding(decoder.ReadUvarint())}
+	if query.Encoding&hasPeriodFlag != 0 {
+		query.Encoding &^= hasPeriodFlag
+		period, isIntervalEnd := bytes.CutSuffix(decoder.ReadBytes(), []byte(intervalEndSuffix))
+		query.Period, query.IsIntervalEnd, query.TimeZone = Period(period), isIntervalEnd, string(decoder.ReadBytes())
+	}
+	query.PrefixLength = int(decoder.ReadInt64())
+	return query
+}
+
+// The columns that a Query adds after those of any schema.
+const (
+	prefixColumnOffset = iota
+	timeColumnOffset
+	valueColumnOffset
+)
+
+// addQuery gives the reducer the columns, group keys and aggregates of r.Query.
+func (r *Reducer) addQuery() {
+	first, value := len(r.columns), schema.Column{Type: schema.TypeNumeric, KeyIndex: -1}
+	if r.Query.Encoding == EncodingInt64 {
+		value.Type, value.IsBinary = schema.TypeBigint, true
+	}
+	r.columns = append(r.columns[:first:first], schema.Column{Type: schema.TypeBytea}, schema.Column{Type: schema.TypeTimestamp}, value)
+	r.queryColumn, r.variable = first, first+timeColumnOffset
+	r.GroupKeys, r.Aggregates = []Operand{{Column: first + prefixColumnOffset}}, []Aggregate{{Function: FunctionCountRows}}
+	if r.Query.Period != "" {
+		r.GroupKeys = append(r.GroupKeys, Operand{Column: r.variable, Function: timePeriodStart, TimeZone: r.Query.TimeZone})
+	}
+	for function := FunctionSum; function <= FunctionMax && r.Query.Encoding != EncodingNone; function++ {
+		r.Aggregates = append(r.Aggregates, Aggregate{Function: function, Column: first + valueColumnOffset})
 	}
 }
 
-// readsNumbersOf reports whether parseValue makes of each value of format what convertNumber makes of its number.
-func (e Encoding) readsNumbersOf(format columnar.Format) bool {
-	return e == EncodingDecimal && format.Kind == columnar.KindDecimal || e == EncodingInt64 && format.Kind == columnar.KindInteger && format.Length == 8
-}
-
-func (e Encoding) newValueError(key, value []byte) error {
-	if e == EncodingInt64 {
-		return fmt.Errorf("row %q has a value of %d bytes, expected a 64-bit integer of 8 bytes", key, len(value))
+// readQueryKey sets the prefix and the time of a Query. With a period, the time is the first
+// digits after PrefixLength bytes, and the prefix is the key up to them.
+func (r *Reducer) readQueryKey(key []byte) error {
+	start := min(len(key), r.Query.PrefixLength)
+	shape := keyShape{groupBytes: r.Query.PrefixLength}
+	if r.Query.Period != "" {
+		for start < len(key) && key[start]-'0' > 9 {
+			start++
+		}
+		end, number := start, uint64(0)
+		for ; end < len(key) && key[end]-'0' <= 9; end++ {
+			number = 10*number + uint64(key[end]-'0')
+		}
+		extraCount := end - start - secondsDigitCount
+		if extraCount < 0 || extraCount > 9 || extraCount%3 != 0 {
+			return fmt.Errorf("row %q has %d digits after the prefix of %d bytes, expected a Unix time of 10, 13, 16 or 19 digits", key, end-start, r.Query.PrefixLength)
+		}
+		if shape.groupBytes = end + 1; extraCount <= 6 {
+			shape.multiplier = schema.GetPowerOfTen(6 - extraCount)
+			number *= uint64(shape.multiplier)
+		} else if r.Query.IsIntervalEnd {
+			number = (number + 999) / 1000
+		} else {
+			number /= 1000
+		}
+		if end == len(key) && extraCount <= 6 {
+			shape.digitCount = end - start
+		}
+		r.values[r.variable] = schema.NewTimestamp(int64(number))
 	}
-	return fmt.Errorf("row %q has the value %.64q, expected a decimal number such as -12.5 (at most %d bytes, exponent at most %d)",
-		key, value, maxDecimalBytes, maxExponent)
+	if prefix := &r.values[r.queryColumn+prefixColumnOffset]; prefix.IsNull() || prefix.GetText() != string(key[:start]) {
+		*prefix = schema.NewBytea(string(key[:start]))
+	}
+	// With a schema, the last digits of a key may vary only if both agree on what that changes.
+	if partDigitCount := r.shape.digitCount; r.Schema != nil && shape.digitCount != partDigitCount {
+		if shape.digitCount, shape.multiplier = 0, 0; shape.groupBytes <= len(key)-partDigitCount {
+			shape.digitCount = partDigitCount
+		}
+	}
+	r.shape = shape
+	return nil
 }

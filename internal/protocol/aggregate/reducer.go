@@ -2,147 +2,389 @@ package aggregate
 
 import (
 	"bytes"
-	"math/bits"
+	"fmt"
+	"slices"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
-// Reducer is the row.Reducer of one page. Its summaries are encoded groups.
+const (
+	// A page ends after maxPageWork, which is about as many nanoseconds. The others are the cost of a batch,
+	// and those of one term in a row, in an element of a window, and in a vector.
+	maxPageWork                                        = 2_000_000
+	batchWork, rowWork, windowWork, vectorTermsPerWork = 200, 20, 10, 2
+	// A page also ends when its results have maxResultBytes, where a value of a group counts for groupValueBytes.
+	maxResultBytes, groupValueBytes = 1 << 20, 48
+)
+
+// Reducer is the row.Reducer of one page of a Plan.
 //
-// It has two inputs, a row and a run of a columnar block, and one accumulator. A run passes two
-// stages: the keys divide it into the ranges of groups, and then a column's vector is added to each.
+// It has two inputs, a row and a run of a columnar block, and one set of accumulators. A run is
+// divided into batches. Their rows that the vectors do not decide, the exceptions, take the row path.
 type Reducer struct {
-	Query Query
-	// group is the last one, which later rows may extend. It owns its Prefix.
-	group   Group
-	periods periodNamer
-	err     error
-	// InvalidKey is that of the first row whose value or time is invalid. InvalidPrefix
-	// names its group, unless its time is invalid. ValidRowCount rows precede it.
+	Plan
+	// InvalidKey is that of the first row that does not fit, and ValidRowCount rows that were read precede it.
+	// Under a Query, InvalidPrefix names its group, unless its key is invalid.
 	InvalidKey, InvalidPrefix []byte
 	ValidRowCount             int
+	// ReadsAllFiles turns GetSuffixRange off. Only then is a key that does not fit known to exist,
+	// since a file that is left out may delete it.
+	ReadsAllFiles bool
 
-	key, value []byte
+	columns []schema.Column
+	// variable is the column of the digits that end a key, or -1. queryColumn is the first that a Query adds.
+	variable, queryColumn int
+	cells                 []*cellInput
+	filter                *condition
+	groupKeys             []*operand
+	accumulators          []*accumulator
+	termCount             int
+	keys                  keyFilter
+
+	// values has the current row's element for each column that the plan reads.
+	values []schema.Value
+	shape  keyShape
+	// key is that of the current row, or nil if that is the block's row at rowIndex.
+	key      []byte
+	rowIndex int
+	batchState
+
+	// groupValues has the keys of each group, in the order of their first rows.
+	groupValues, rowKeys []schema.Value
+	groupsByIdentity     map[string]int32
+	groupCount           int32
+	lastGroup            int32
+	identity             []byte
+
+	output                         []byte
+	resultCount, resultBytes, work int
+	// isFull is set once the page takes no more rows. It then ends at resumeKey.
+	isFull    bool
+	resumeKey []byte
+	err       error
+}
+
+// NewReducer returns the reducer of a valid plan.
+func NewReducer(plan *Plan) *Reducer {
+	r := &Reducer{Plan: *plan, variable: -1, lastGroup: -1}
+	r.keys.plan, r.generation = &r.Plan, 1
+	if r.Schema != nil {
+		last := r.Schema.KeyParts[len(r.Schema.KeyParts)-1]
+		r.columns = r.Schema.Columns
+		if lastType := r.columns[last.Column].Type; last.Width > 0 && last.Separator == "" && (lastType == schema.TypeBigint || lastType == schema.TypeTimestamp) {
+			r.variable = last.Column
+		}
+	}
+	if r.Query != nil {
+		r.addQuery()
+	}
+	r.values, r.termCount = make([]schema.Value, len(r.columns)), 1+len(r.Columns)+len(r.GroupKeys)+len(r.Aggregates)
+	r.filter = r.compileFilter(r.Filter)
+	for _, cell := range r.cells {
+		cell.isInFilter = true
+	}
+	for _, column := range r.Columns {
+		r.findCell(column)
+	}
+	for _, key := range r.GroupKeys {
+		compiled := r.compileOperand(key)
+		if r.groupKeys = append(r.groupKeys, compiled); key.Column == r.variable {
+			r.variableKeys = append(r.variableKeys, compiled)
+		} else if cell := r.findCell(key.Column); cell != nil {
+			r.cellKeys = append(r.cellKeys, cell)
+		}
+	}
+	r.rowKeys, r.constantKeys = make([]schema.Value, len(r.groupKeys)), make([]schema.Value, len(r.groupKeys))
+	for _, aggregate := range r.Aggregates {
+		a := &accumulator{function: aggregate.Function, filter: r.compileFilter(aggregate.Filter)}
+		if a.function != FunctionCountRows {
+			if a.column, a.cell = aggregate.Column, r.findCell(aggregate.Column); a.cell != nil && a.function > FunctionCount {
+				a.cell.needsNumbers = true
+			}
+		}
+		r.accumulators = append(r.accumulators, a)
+	}
+	slices.SortFunc(r.cells, func(a, b *cellInput) int { return a.Cell.Compare(b.Cell) })
+	return r
+}
+
+func (r *Reducer) compileFilter(p *Predicate) *condition {
+	if p == nil {
+		return nil
+	}
+	c := r.compileCondition(p, false)
+	r.addVariableConditions(c)
+	return c
+}
+
+func (r *Reducer) compileOperand(o Operand) *operand {
+	r.findCell(o.Column)
+	compiled := &operand{Operand: o, query: r.Query}
+	if !o.isColumn() {
+		compiled.location, _ = loadLocation(o.TimeZone) // Validate has loaded it.
+	}
+	return compiled
+}
+
+func (r *Reducer) getScope(column int) scope {
+	switch {
+	case column == r.variable:
+		return scopeVariable
+	case r.columns[column].KeyIndex < 0:
+		return scopeCell
+	default:
+		return scopeConstant
+	}
+}
+
+// findCell returns the input of a column, which it adds if necessary, or nil for a key part.
+func (r *Reducer) findCell(column int) *cellInput {
+	if r.columns[column].KeyIndex >= 0 {
+		return nil
+	}
+	for _, cell := range r.cells {
+		if cell.index == column {
+			return cell
+		}
+	}
+	r.cells = append(r.cells, &cellInput{Column: &r.columns[column], index: column, isFirst: r.Query != nil})
+	return r.cells[len(r.cells)-1]
 }
 
 // ReduceRow implements row.Reducer.
 func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
-	if r.err != nil {
+	if r.output = buffer; r.isFull || !r.admitRow(source.Key) || !r.readKey(source.Key) {
 		return buffer
 	}
-	key, value := source.Key, source.GetValueAt(0)
-	buffer = r.enterGroup(buffer, key)
-	if r.err == nil && !r.addValue(value) {
-		r.rejectValue(key, value)
+	if r.Query != nil && len(r.cells) > 0 {
+		r.cells[0].pending, r.cells[0].isPending = source.GetValueAt(0), true
+	} else if len(r.cells) > 0 {
+		r.findCells(source)
 	}
-	return buffer
+	r.reduceValues()
+	return r.output
 }
 
-// ReduceRun implements merge.RunReducer.
-func (r *Reducer) ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end int) []byte {
-	for start < end && r.err == nil {
-		groupEnd := end
-		if r.Query.PrefixLength > 0 || r.Query.Period != "" {
-			r.key = vectors.Block.AppendKey(r.key[:0], start)
-			if buffer = r.enterGroup(buffer, r.key); r.err != nil {
+// findCells makes the newest version of each of r.cells pending, or its value NULL.
+func (r *Reducer) findCells(source *row.Row) {
+	var reader row.CellReader
+	reader.Reset(source)
+	hasCell := reader.Next()
+	for _, cell := range r.cells {
+		order := -1
+		for hasCell {
+			if order = reader.Cell.GetColumn().Compare(cell.Cell); order >= 0 {
 				break
 			}
-			groupEnd = r.findGroupEnd(vectors.Block, start, end)
+			hasCell = reader.Next()
 		}
-		r.addRange(vectors, start, groupEnd)
-		start = groupEnd
-	}
-	return buffer
-}
-
-// enterGroup makes group that of key. It appends the previous one if that is another.
-func (r *Reducer) enterGroup(buffer, key []byte) []byte {
-	group, prefix := &r.group, key[:min(len(key), r.Query.PrefixLength)]
-	if r.Query.Period != "" {
-		if prefix, r.err = r.periods.buildName(&r.Query, key); r.err != nil {
-			r.InvalidKey = bytes.Clone(key)
-			return buffer
+		if cell.pending, cell.isPending = reader.Cell.Value, order == 0; order != 0 {
+			r.values[cell.index] = schema.Value{}
 		}
 	}
-	if bytes.Equal(prefix, group.Prefix) {
-		return buffer
-	}
-	if group.Count > 0 {
-		buffer = group.appendEncoding(buffer)
-	}
-	group.Prefix, group.Count = append(group.Prefix[:0], prefix...), 0
-	return buffer
 }
 
-// findGroupEnd returns an index in (start, end] before which all rows are in the group of r.key, the key at start.
-func (r *Reducer) findGroupEnd(block *columnar.Block, start, end int) int {
-	switch prefixLength := r.Query.PrefixLength; {
-	case r.Query.Period != "":
-		return min(r.periods.findPeriodEnd(&r.Query, r.key, &block.Keys, start), end)
-	case prefixLength > len(r.key):
-		return start + 1
-	case prefixLength <= len(r.key)-block.GetRunAt(start).Format.GetLength():
-		if _, seriesEnd := block.GetSeries(start); seriesEnd >= end {
-			return end
-		}
-	}
-	if r.value = row.AppendPrefixEnd(r.value[:0], r.group.Prefix); len(r.value) > 0 {
-		index, _ := block.Search(r.value)
-		return max(min(index, end), start+1)
-	}
-	return end
+func (r *Reducer) isOverBudget() bool {
+	return r.work > maxPageWork || r.resultBytes > maxResultBytes || r.Limit > 0 && r.resultCount == r.Limit
 }
 
-// addRange adds the rows [start, end) to group.
-func (r *Reducer) addRange(vectors *columnar.Vectors, start, end int) {
-	if r.Query.Encoding == EncodingNone {
-		r.group.AddGroup(&Group{Count: int64(end - start)})
-		r.ValidRowCount += end - start
-		return
+// admitRow reports whether the page reads the row with key.
+func (r *Reducer) admitRow(key []byte) bool {
+	if r.isOverBudget() && r.ValidRowCount > 0 {
+		r.stopAt(key)
+		return false
 	}
-	position := bits.TrailingZeros64(vectors.ColumnSet)
-	column := &vectors.Block.Columns[position]
-	hasNumbers := r.Query.Encoding.readsNumbersOf(column.Format)
-	for start < end {
-		numberEnd := start
-		if hasNumbers && column.HasOnlyNumbers() {
-			numberEnd = end
-		} else if hasNumbers {
-			for codes := vectors.GetCodes(position); numberEnd < end && codes[numberEnd] == columnar.CodeNumber; {
-				numberEnd++
+	return r.keys.admitKey(key)
+}
+
+// stopAt ends the page before key.
+func (r *Reducer) stopAt(key []byte) {
+	if r.isFull, r.resumeKey = true, bytes.Clone(key); r.IsReverse {
+		r.resumeKey = append(r.resumeKey, 0)
+	}
+}
+
+func (r *Reducer) rejectRow(err error) {
+	r.err, r.InvalidKey = err, bytes.Clone(r.getKey())
+	r.stopAt(r.InvalidKey)
+}
+
+func (r *Reducer) getKey() []byte {
+	if r.key == nil {
+		r.nextKey = r.block.AppendKey(r.nextKey[:0], r.rowIndex)
+		return r.nextKey
+	}
+	return r.key
+}
+
+// readKey makes key the current one, sets its values and shape, and reports whether it fits.
+func (r *Reducer) readKey(key []byte) (fits bool) {
+	if r.key = key; r.Schema != nil {
+		if !r.Schema.DecodeKey(key, r.values) {
+			if !r.Schema.Definition.SkipsOtherKeys {
+				r.rejectRow(r.Schema.NewKeyError(key))
 			}
+			return false
 		}
-		if numberEnd > start {
-			r.group.addVector(vectors.GetNumbers(position)[start:numberEnd], column.Format)
-			r.ValidRowCount, start = r.ValidRowCount+numberEnd-start, numberEnd
+		r.shape = keyShape{}
+		if last := &r.Schema.KeyParts[len(r.Schema.KeyParts)-1]; last.Separator == "" && (r.Query != nil || r.variable >= 0) {
+			r.shape = keyShape{digitCount: last.Width, multiplier: last.Multiplier}
+		}
+	}
+	if r.Query != nil {
+		if err := r.readQueryKey(key); err != nil {
+			r.rejectRow(err)
+		}
+	}
+	return r.err == nil
+}
+
+// decodeCells decodes the pending cells that the filter reads, or the others, and reports whether they fit.
+func (r *Reducer) decodeCells(isInFilter bool) (fits bool) {
+	for _, cell := range r.cells {
+		if !cell.isPending || cell.isInFilter != isInFilter {
 			continue
 		}
-		if r.value = vectors.AppendFirstValue(r.value[:0], start); !r.addValue(r.value) {
-			r.rejectValue(vectors.Block.AppendKey(nil, start), r.value)
-			return
+		if r.values[cell.index], fits = cell.DecodeCell(cell.pending); !fits {
+			if r.rejectRow(cell.NewCellError(r.getKey(), cell.pending)); r.Query != nil {
+				r.evaluateGroupKeys()
+				r.InvalidPrefix = appendGroupPrefix(nil, r.rowKeys)
+			}
+			return false
 		}
-		start++
+		r.work += len(cell.pending) / 4
+	}
+	return true
+}
+
+// reduceValues is the row path. A cell that only a rejected row has is not read, so a filter can exclude an invalid row.
+func (r *Reducer) reduceValues() {
+	r.work += r.termCount * rowWork
+	if r.filter != nil && !r.decodeCells(true) {
+		return
+	}
+	isSelected := r.filter == nil || r.filter.evaluate(r.values)
+	if isSelected && !r.decodeCells(false) {
+		return
+	}
+	if isSelected && !r.hasGroups() {
+		r.appendRow()
+	} else if isSelected {
+		group := r.findGroup()
+		for _, a := range r.accumulators {
+			if value := &r.values[a.column]; (a.cell == nil || !value.IsNull()) && (a.filter == nil || a.filter.evaluate(r.values)) {
+				if a.function > FunctionSum {
+					r.resultBytes += max(len(value.GetText())-len(a.results[group].GetText()), 0)
+				}
+				a.addValue(group, value)
+			}
+		}
+	}
+	r.ValidRowCount += convertFlag(r.err == nil)
+}
+
+var errResultTooLarge = fmt.Errorf("a result has over %d bytes; select fewer columns", row.MaxRowBytes)
+
+func (r *Reducer) appendRow() {
+	byteCount, start := 0, len(r.output)
+	for _, column := range r.Columns {
+		byteCount += len(r.values[column].GetText())
+	}
+	if byteCount > row.MaxRowBytes {
+		r.rejectRow(fmt.Errorf("row %q: %w", r.getKey(), errResultTooLarge))
+		return
+	}
+	r.output = appendNumbers(r.output, len(r.Columns))
+	for _, column := range r.Columns {
+		r.output = r.values[column].AppendEncoding(r.output)
+	}
+	r.resultCount, r.resultBytes = r.resultCount+1, r.resultBytes+len(r.output)-start
+	if r.PrefixLimit > 0 {
+		r.keys.countResult(r.getKey())
 	}
 }
 
-func (r *Reducer) addValue(value []byte) (isValid bool) {
-	number, isValid := r.Query.Encoding.parseValue(value)
-	if isValid {
-		r.group.addValue(number)
-		r.ValidRowCount++
+func (r *Reducer) evaluateGroupKeys() {
+	for index, key := range r.groupKeys {
+		r.rowKeys[index] = key.evaluate(r.values[key.Column])
 	}
-	return isValid
 }
 
-func (r *Reducer) rejectValue(key, value []byte) {
-	r.err, r.InvalidKey, r.InvalidPrefix = r.Query.Encoding.newValueError(key, value), bytes.Clone(key), bytes.Clone(r.group.Prefix)
+func (r *Reducer) getGroupKeys(group int32) []schema.Value {
+	return r.groupValues[int(group)*len(r.rowKeys):][:len(r.rowKeys)]
 }
 
-// FinishPage appends the last group. Its error names the first row whose value or time is invalid.
+// findGroup returns the group of the current values, which it adds if necessary.
+func (r *Reducer) findGroup() int32 {
+	if r.evaluateGroupKeys(); r.lastGroup >= 0 && slices.Equal(r.rowKeys, r.getGroupKeys(r.lastGroup)) {
+		return r.lastGroup
+	}
+	if r.Query == nil { // The rows of a Query's group are adjacent.
+		r.identity = r.identity[:0]
+		for _, value := range r.rowKeys {
+			r.identity = value.AppendIdentity(r.identity)
+		}
+		var isFound bool
+		if r.lastGroup, isFound = r.groupsByIdentity[string(r.identity)]; isFound {
+			return r.lastGroup
+		}
+		if r.groupsByIdentity == nil {
+			r.groupsByIdentity = map[string]int32{}
+		}
+		r.groupsByIdentity[string(r.identity)] = r.groupCount
+	}
+	r.lastGroup, r.groupCount, r.groupValues = r.groupCount, r.groupCount+1, append(r.groupValues, r.rowKeys...)
+	for _, value := range r.rowKeys {
+		r.resultBytes += groupValueBytes + len(value.GetText())
+	}
+	for _, a := range r.accumulators {
+		r.resultBytes += groupValueBytes
+		a.addGroup()
+	}
+	return r.lastGroup
+}
+
+// FinishPage appends the groups. Its error names the first row that does not fit, before which the page ends.
 func (r *Reducer) FinishPage(buffer []byte) ([]byte, error) {
-	if r.group.Count > 0 {
-		buffer = r.group.appendEncoding(buffer)
+	if r.resultBytes > row.MaxRowBytes+2*maxResultBytes {
+		r.ValidRowCount = 0
+		return buffer, errResultTooLarge
+	}
+	for index := range r.groupCount {
+		if r.Query != nil {
+			r.identity = appendGroupPrefix(r.identity[:0], r.getGroupKeys(index))
+			group := Group{Prefix: r.identity, Count: r.accumulators[0].counts[index]}
+			if numbers := r.accumulators[1:]; len(numbers) > 0 {
+				group.Sum, group.Min, group.Max = numbers[0].results[index], numbers[1].results[index], numbers[2].results[index]
+			}
+			buffer = group.appendEncoding(buffer)
+			continue
+		}
+		buffer = appendNumbers(buffer, len(r.groupKeys)+len(r.accumulators))
+		for _, value := range r.getGroupKeys(index) {
+			buffer = value.AppendEncoding(buffer)
+		}
+		for _, a := range r.accumulators {
+			buffer = a.getResult(int(index)).AppendEncoding(buffer)
+		}
 	}
 	return buffer, r.err
+}
+
+// GetResumeKey returns where the next page of keys starts, given where the scan of this one has stopped.
+func (r *Reducer) GetResumeKey(keys row.Range, scanResumeKey []byte, isScanEnd bool) (resumeKey []byte, isEnd bool) {
+	seekKey, isExhausted := r.GetSeekKey()
+	switch {
+	case r.isFull:
+		return r.resumeKey, false
+	case isScanEnd || isExhausted:
+		return nil, true
+	case seekKey == nil || r.keys.hasPassed(scanResumeKey, seekKey):
+		return bytes.Clone(scanResumeKey), false
+	case r.IsReverse:
+		return seekKey, bytes.Compare(seekKey, keys.Start) <= 0
+	default:
+		return clipBound(seekKey), !keys.EndsAfter(seekKey)
+	}
 }

@@ -11,6 +11,8 @@ const (
 	// MaxSelectBytes bounds the encoding of what the servers evaluate. A constant takes about its own size.
 	// Constants that become key ranges do not count.
 	MaxSelectBytes = 1 << 20
+	// MaxConstantCount bounds the constants that do not become key ranges.
+	MaxConstantCount = 32 << 10
 )
 
 // Select reads one table through its schema. Without GroupKeys and Aggregates its result is
@@ -65,6 +67,8 @@ const (
 	TimeBin
 	// TimeExtract is extract(Unit FROM column AT TIME ZONE TimeZone) as a bigint, for all units but UnitSecond.
 	TimeExtract
+	// timePeriodStart is the start of a Query's period.
+	timePeriodStart
 )
 
 // TimeUnit is a unit or a field of the calendar, with PostgreSQL's name.

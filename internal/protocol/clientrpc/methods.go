@@ -16,6 +16,7 @@ import (
 //	rpc.MethodScan         ScanRequest; a page and a ScanTrailer
 //	rpc.MethodCompactScan  ScanRequest; a plain or compact page and a ScanTrailer
 //	rpc.MethodMultiScan    a batch of ScanRequest; outcomes
+//	rpc.MethodSelect       SelectRequest; results and a ScanTrailer
 //	rpc.MethodAggregate    AggregateRequest; groups and a ScanTrailer
 //	rpc.MethodMutate       MutateRequest; a row.Result
 //	rpc.MethodMutateBatch  a batch of predecessor distance and MutateRequest; outcomes

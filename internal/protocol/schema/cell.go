@@ -76,10 +76,14 @@ func (c *Column) DescribeCell() string {
 
 // NewCellError describes a cell that DecodeCell has refused.
 func (c *Column) NewCellError(key, stored []byte) error {
+	content := fmt.Sprintf("the value %.64q", stored)
 	if c.IsBinary && len(stored) != 8 {
-		return fmt.Errorf("row %q has a value of %d bytes in column %q, expected %s", key, len(stored), c.Name, c.DescribeCell())
+		content = fmt.Sprintf("a value of %d bytes", len(stored))
 	}
-	return fmt.Errorf("row %q has the value %.64q in column %q, expected %s", key, stored, c.Name, c.DescribeCell())
+	if c.Name != "" {
+		content += fmt.Sprintf(" in column %q", c.Name)
+	}
+	return fmt.Errorf("row %q has %s, expected %s", key, content, c.DescribeCell())
 }
 
 // parseDouble refuses what only Go reads, and like PostgreSQL a number that is not zero but rounds to it.

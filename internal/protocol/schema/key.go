@@ -120,3 +120,12 @@ func (s *Schema) AppendPart(key []byte, index int, value Value) (_ []byte, fits 
 func (s *Schema) NewKeyError(key []byte) error {
 	return fmt.Errorf("row %q does not fit the schema's key %s; delete the row, or set the schema with --skip-other-keys", key, s.Definition.Key)
 }
+
+// CutPrefix returns the first partCount parts of key with their separators. It does not check their values.
+func (s *Schema) CutPrefix(key []byte, partCount int) (prefix []byte, isFound bool) {
+	rest, isFound := bytes.CutPrefix(key, []byte(s.KeyStart))
+	for index := 0; isFound && index < partCount; index++ {
+		_, rest, isFound = s.CutPart(index, rest)
+	}
+	return key[:len(key)-len(rest)], isFound
+}

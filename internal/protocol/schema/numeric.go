@@ -199,3 +199,19 @@ func ReadNumeric(decoder *row.Decoder) (_ Value, isValid bool) {
 	}
 	return NewLargeNumeric(large, int(scale)).removeNegativeScale(), true
 }
+
+// AddCoefficient is the usual case of AddNumerics, which the compiler inlines. It adds
+// coefficient / 10^scale if v is a numeric of that scale and the sum fits, and reports whether it did.
+func (v *Value) AddCoefficient(coefficient int64, scale int) bool {
+	sum := v.small + coefficient
+	if v.Type != TypeNumeric || v.large != nil || int(v.scale) != scale || (sum < v.small) != (coefficient < 0) {
+		return false
+	}
+	v.small = sum
+	return true
+}
+
+// GetSmallCoefficient is GetCoefficient for the value's own scale. It reports false for other types too.
+func (v *Value) GetSmallCoefficient() (coefficient int64, isSmall bool) {
+	return v.small, v.large == nil && (v.Type == TypeNumeric || v.Type == TypeBigint)
+}

@@ -24,6 +24,9 @@ const (
 	maxCachedCount     = 256
 )
 
+// ErrChanged refuses a query whose schema is not the table's current one. Clients get its text in a row.ErrInvalid.
+var ErrChanged = errors.New("the table's schema has changed since the query was prepared")
+
 // Definition is a schema as a user writes it.
 type Definition struct {
 	// Key is a template such as {meter_id:10}#{time:unix}.
@@ -73,6 +76,14 @@ func (s *Schema) FindKeyTime() int {
 		}
 	}
 	return -1
+}
+
+// ListKeyColumns returns the columns of the first partCount key parts.
+func (s *Schema) ListKeyColumns(partCount int) (columns []int) {
+	for _, part := range s.KeyParts[:partCount] {
+		columns = append(columns, part.Column)
+	}
+	return columns
 }
 
 // GetEncoding returns the value of Attribute.

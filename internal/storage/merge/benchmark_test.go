@@ -110,10 +110,13 @@ func (s *store) readPages(selection *row.Selection, reduction *aggregate.Query, 
 	for isEnd := false; !isEnd; rowCount += page.GetRowCount() {
 		page.Reset(page.GetBuffer()[:0])
 		if reduction != nil {
-			page.ResetWithReducer(page.GetBuffer(), &aggregate.Reducer{Query: *reduction})
+			page.ResetWithReducer(page.GetBuffer(), aggregate.NewReducer(&aggregate.Plan{Query: reduction}))
 		}
 		resumeKey, isLastPage, err := s.reader.Scan(query, keys, reverse, merge.Limits{Bytes: 512 << 10}, page)
 		require.NoError(s.t, err)
+		if reducer, isReduced := page.GetReducer().(*aggregate.Reducer); isReduced {
+			resumeKey, isLastPage = reducer.GetResumeKey(keys, resumeKey, isLastPage)
+		}
 		if page.PermitsSeries && 2*page.GetSeriesBytes() < len(page.GetPage()) {
 			compact, _ = codec.AppendCompactPage(compact[:0], page.GetPage())
 		}

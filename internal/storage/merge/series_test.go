@@ -252,7 +252,7 @@ func (g *seriesGenerator) compareSeriesReads() {
 		query.PrefixLength, query.Period = 4, selectOne(&g.generator, aggregate.PeriodHour, aggregate.PeriodDay, aggregate.PeriodMonth)
 		query.TimeZone, query.IsIntervalEnd = selectOne(&g.generator, "", "Europe/Berlin", "UTC+05:30"), g.IntN(2) == 0
 	}
-	keys, reducer := g.drawSeriesRange(), aggregate.Reducer{Query: query}
+	keys, reducer := g.drawSeriesRange(), aggregate.NewReducer(&aggregate.Plan{Query: &query})
 	var encoded []byte
 	for _, expectedRow := range g.expected.Scan(keys, selection) {
 		var builder row.Builder
@@ -272,7 +272,7 @@ func (g *seriesGenerator) compareSeriesReads() {
 
 // aggregation is the result of all pages, and the reducer of the last one.
 type aggregation struct {
-	aggregate.Reducer
+	*aggregate.Reducer
 	encoded                    []byte
 	err                        error
 	validRowCount, runRowCount int
@@ -287,11 +287,11 @@ func (s *store) aggregateRows(query aggregate.Query, keys row.Range, limits merg
 	result, scan := &aggregation{}, s.newQuery(selection)
 	for isEnd := false; !isEnd && result.err == nil; {
 		var page row.PageBuilder
-		result.Reducer = aggregate.Reducer{Query: query}
+		result.Reducer = aggregate.NewReducer(&aggregate.Plan{Query: &query})
 		page.ResetWithReducer(result.encoded, result)
 		resumeKey, isLastPage, err := s.reader.Scan(scan, keys, false, limits, &page)
 		require.NoError(s.t, err)
-		keys.Start, isEnd = bytes.Clone(resumeKey), isLastPage
+		keys.Start, isEnd = result.GetResumeKey(keys, resumeKey, isLastPage)
 		result.encoded, result.err = result.FinishPage(page.GetBuffer())
 		result.validRowCount += result.ValidRowCount
 	}

@@ -123,7 +123,7 @@ func (c *seriesComparison) compareAggregate(keys row.Range) {
 	var groups []aggregate.Group
 	var invalidKey []byte
 	c.scanPages(keys, false, selection, func(page *row.PageBuilder) {
-		reducer = &aggregate.Reducer{Query: query}
+		reducer = aggregate.NewReducer(&aggregate.Plan{Query: &query})
 		page.ResetWithReducer(nil, reducer)
 	}, func(page *row.PageBuilder) {
 		encoded, _ := reducer.FinishPage(page.GetBuffer())

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
@@ -422,6 +423,9 @@ func (c *seriesComparison) scanPages(keys row.Range, reverse bool, selection *ro
 		if !errors.Is(err, region.ErrWouldBlock) {
 			require.NoError(c.t, err)
 			require.LessOrEqual(c.t, page.GetRowCount(), cmp.Or(limits.RowCount, page.GetRowCount()))
+			if reducer, isReduced := page.GetReducer().(*aggregate.Reducer); isReduced && reducer.InvalidKey == nil {
+				resumeKey, isLastPage = reducer.GetResumeKey(keys, resumeKey, isLastPage)
+			}
 			readPage(&page)
 			*cursor, isEnd = resumeKey, isLastPage
 		}

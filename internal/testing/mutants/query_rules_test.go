@@ -5,8 +5,23 @@ func init() { mutants = append(mutants, queryMutants...) }
 var queryMutants = []mutant{
 	{
 		"aggregate: partitions are disjoint",
-		"../client/aggregate_fetch.go", "cursor.keys.End = keys.Start", "cursor.keys.End = keys.End",
+		"../client/aggregate_fetch.go", "Range{Start: partition.End, End: keys.End}", "Range{Start: partition.End[:len(partition.End)-1], End: keys.End}",
 		"server", "AggregateReadsTheMergedRows",
+	},
+	{
+		"select: a range needs a key part that sorts in its type's order",
+		"protocol/aggregate/plan.go", "!part.IsOrdered || isText", "!isText && part.Width == 0 || isText",
+		"server", "SelectEqualsModel",
+	},
+	{
+		"select: a limit for each prefix holds across pages",
+		"../client/query.go", "prefixRowCount > plan.PrefixLimit", "prefixRowCount < 0",
+		"server", "SelectEqualsModel",
+	},
+	{
+		"select: a row that does not fit is looked up in all files",
+		"server/aggregate.go", "reducer.GetSuffixRange().Format != 0", "false",
+		"server", "SelectNamesRows",
 	},
 	{
 		"aggregate: a page is merged once",

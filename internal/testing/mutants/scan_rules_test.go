@@ -171,42 +171,42 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: vector, a sum that may overflow is added by value",
-		"protocol/aggregate/group.go", "lowest < -maxSummedNumber || highest > maxSummedNumber", "false",
+		"protocol/aggregate/accumulator.go", "magnitude > maxSummedMagnitude", "magnitude < 0",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
 		"scan: vector, a sum has the scale of its values",
-		"protocol/aggregate/group.go", "scale := int(format.MinScale)", "scale := int(format.Scale)",
+		"protocol/aggregate/accumulator.go", "scale := max(int(format.MinScale),", "scale := max(int(format.Scale),",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
 		"scan: vector, an exception is parsed",
-		"protocol/aggregate/reducer.go", "hasNumbers && column.HasOnlyNumbers()", "hasNumbers",
+		"protocol/aggregate/cell_input.go", "} else if c.needsNumbers {", "} else if false {",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
 		"scan: vector, a short integer is refused",
-		"protocol/aggregate/query.go", " && format.Length == 8", "",
+		"protocol/aggregate/cell_input.go", " && c.stored.Length == 8", "",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
 		"scan: vector, a period ends before its boundary",
-		"protocol/aggregate/period.go", "\t\tlastTime--", "\t\t_ = lastTime",
+		"protocol/aggregate/period.go", "seconds < o.endSeconds", "seconds <= o.endSeconds",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
 		"scan: vector, a period ends at a change of the offset",
-		"protocol/aggregate/period.go", " && start+length <= n.zoneEndSeconds", "",
+		"protocol/aggregate/period.go", " && start+length <= o.zoneEndSeconds", "",
 		"protocol/aggregate", "PeriodStarts",
 	},
 	{
 		"scan: vector, a group ends within a suffix",
-		"protocol/aggregate/reducer.go", "case prefixLength <= len(r.key)-block.GetRunAt(start).Format.GetLength():", "default:",
+		"protocol/aggregate/batch.go", "case groupBytes <= len(r.batchKey)-r.block.GetRunAt(start).Format.GetLength():", "default:",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
 		"scan: vector, a group ends with its series",
-		"protocol/aggregate/reducer.go", "seriesEnd >= end", "seriesEnd >= 0",
+		"protocol/aggregate/batch.go", "seriesEnd >= stop", "seriesEnd >= 0",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{

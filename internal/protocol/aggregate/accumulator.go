@@ -1,0 +1,181 @@
+package aggregate
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+)
+
+// span is the rows [start, end) of a batch, whose selected ones are in one group.
+type span struct{ start, end, group int32 }
+
+// accumulator is an aggregate's result for each group of the page.
+type accumulator struct {
+	function Function
+	column   int
+	// cell is nil for a key part and for FunctionCountRows.
+	cell   *cellInput
+	filter *condition
+	// counts is for the two counts, and results for the other functions.
+	counts  []int64
+	results []schema.Value
+	// mask has the rows of the batch that count.
+	mask, maskBuffer []uint8
+}
+
+func (a *accumulator) addGroup() {
+	if a.function <= FunctionCount {
+		a.counts = append(a.counts, 0)
+	} else {
+		a.results = append(a.results, schema.Value{})
+	}
+}
+
+func (a *accumulator) getResult(group int) schema.Value {
+	if a.function <= FunctionCount {
+		return schema.NewBigint(a.counts[group])
+	}
+	result := a.results[group]
+	if a.function == FunctionSum && result.Type == schema.TypeBigint {
+		return schema.NewNumeric(result.GetInt64(), 0)
+	}
+	return result
+}
+
+// addValue adds a value that is not NULL.
+func (a *accumulator) addValue(group int32, value *schema.Value) {
+	if a.function <= FunctionCount {
+		a.counts[group]++
+		return
+	}
+	result := &a.results[group]
+	if coefficient, isSmall := value.GetSmallCoefficient(); isSmall && a.function == FunctionSum {
+		if result.AddCoefficient(coefficient, value.GetScale()) {
+			return
+		}
+	} else if previous, isAlike := result.GetSmallCoefficient(); isSmall && isAlike && result.GetScale() == value.GetScale() {
+		if coefficient != previous && (coefficient < previous) == (a.function == FunctionMin) {
+			*result = *value
+		}
+		return
+	}
+	*result = a.function.Combine(*result, *value)
+}
+
+// addSpans adds rows of the batch, none of which is an exception.
+func (r *Reducer) addSpans(a *accumulator, spans []span) {
+	switch {
+	case a.function <= FunctionCount:
+		for _, rows := range spans {
+			a.counts[rows.group] += int64(countSelected(a.mask, rows))
+		}
+	case a.cell == nil:
+		for _, rows := range spans {
+			r.addKeyParts(a, rows)
+		}
+	case !a.cell.hasNumbers: // Each row is absent or an exception.
+	case a.function == FunctionSum:
+		a.addSums(spans)
+	default:
+		for _, rows := range spans {
+			a.addExtreme(rows)
+		}
+	}
+}
+
+// addKeyParts uses that a key part never decreases within a batch.
+func (r *Reducer) addKeyParts(a *accumulator, rows span) {
+	index, step := rows.start, int32(1)
+	if a.function == FunctionMax {
+		index, step = rows.end-1, -1
+	}
+	for ; index >= rows.start && index < rows.end; index += step {
+		if a.mask == nil || a.mask[index] != 0 {
+			r.loadVariable(int(index))
+			if a.addValue(rows.group, &r.values[a.column]); a.function != FunctionSum {
+				return
+			}
+		}
+	}
+}
+
+// maxSummedMagnitude bounds the numbers of which a block's sum fits into an int64.
+const maxSummedMagnitude = math.MaxInt64 / columnar.MaxRowCount
+
+func (a *accumulator) addSums(spans []span) {
+	cell := a.cell
+	scale, isDouble := int(cell.stored.Scale), cell.Type == schema.TypeDouble
+	for _, rows := range spans {
+		sum, magnitude, hasValue := sumNumbers(cell.numbers, a.mask, rows)
+		result := &a.results[rows.group]
+		switch {
+		case !hasValue:
+		case magnitude > maxSummedMagnitude:
+			for index := rows.start; index < rows.end; index++ {
+				if a.mask == nil || a.mask[index] != 0 {
+					*result = FunctionSum.Combine(*result, cell.convertNumber(cell.numbers[index]))
+				}
+			}
+		case isDouble:
+			*result = FunctionSum.Combine(*result, schema.NewDouble(float64(sum)/float64(schema.GetPowerOfTen(scale))))
+		case !result.AddCoefficient(sum, scale):
+			sumScale := a.findScale(rows, result.GetScale())
+			*result = FunctionSum.Combine(*result, schema.NewNumeric(sum/schema.GetPowerOfTen(scale-sumScale), sumScale))
+		}
+	}
+}
+
+// sumNumbers also returns a number with every bit that the magnitude of an addend has.
+func sumNumbers(numbers []int64, mask []uint8, rows span) (sum, magnitude int64, hasValue bool) {
+	numbers = numbers[rows.start:rows.end]
+	if mask == nil {
+		for _, number := range numbers {
+			sum, magnitude = sum+number, magnitude|(number^number>>63)
+		}
+		return sum, magnitude, true
+	}
+	var selection int64
+	for index, isSelected := range mask[rows.start:rows.end][:len(numbers)] {
+		number := numbers[index] & -int64(isSelected)
+		sum, magnitude, selection = sum+number, magnitude|(number^number>>63), selection|int64(isSelected)
+	}
+	return sum, magnitude, selection != 0
+}
+
+// findScale returns the most fraction digits of a selected value, but at least knownScale if the format has as many.
+func (a *accumulator) findScale(rows span, knownScale int) int {
+	format := &a.cell.stored.Format
+	scale := max(int(format.MinScale), min(knownScale, int(format.Scale)))
+	for index := rows.start; scale < int(format.Scale) && index < rows.end; {
+		if (a.mask == nil || a.mask[index] != 0) && a.cell.numbers[index]%schema.GetPowerOfTen(int(format.Scale)-scale) != 0 {
+			scale++
+		} else {
+			index++
+		}
+	}
+	return scale
+}
+
+func (a *accumulator) addExtreme(rows span) {
+	numbers := a.cell.numbers[rows.start:rows.end]
+	// The maximum is the complement of the minimum of the complements.
+	flip, lowest := -int64(convertFlag(a.function == FunctionMax)), int64(math.MaxInt64)
+	if a.mask == nil {
+		for _, number := range numbers {
+			lowest = min(lowest, number^flip)
+		}
+	} else {
+		mask := a.mask[rows.start:rows.end]
+		if bytes.IndexByte(mask, 1) < 0 {
+			return
+		}
+		for index, isSelected := range mask[:len(numbers)] {
+			selection := -int64(isSelected)
+			lowest = min(lowest, (numbers[index]^flip)&selection|math.MaxInt64&^selection)
+		}
+	}
+	value := a.cell.convertNumber(lowest ^ flip)
+	a.addValue(rows.group, &value)
+}

@@ -1,0 +1,290 @@
+package aggregate
+
+import (
+	"bytes"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+)
+
+const (
+	// A shorter batch takes the row path.
+	minBatchRowCount = 4
+	// In a skip scan, a batch of minSparseRowCount rows decodes its own range of each vector.
+	minSparseRowCount = 16
+	// maxBatchValueCount bounds the rows of a batch times the terms.
+	maxBatchValueCount = 32 << 10
+)
+
+// keyShape says which keys after the current one differ from it only in the variable.
+type keyShape struct {
+	// The last digitCount digits of the key, times multiplier, are the variable. With a multiplier
+	// of 0 they change nothing.
+	digitCount int
+	multiplier int64
+	// groupBytes is the number of leading bytes that decide the group of a Query.
+	groupBytes int
+}
+
+// batchState describes a batch: consecutive rows of a block whose keys differ only in the variable.
+type batchState struct {
+	vectors         *columnar.Vectors
+	block           *columnar.Block
+	blockGeneration uint64
+	// blockNumber counts the blocks that the page has entered.
+	blockNumber               int
+	batchStart, batchRowCount int
+	runs                      []keyRun
+	// variables is empty until loadVariable fills it.
+	variables            []int64
+	bucketIDs            []int32
+	selected, exceptions []uint8
+	spans                []span
+	batchKey, nextKey    []byte
+
+	variableConditions        []*condition
+	variableKeys              []*operand
+	cellKeys                  []*cellInput
+	sharedWindow, shortWindow window
+	buckets                   []bucket
+	// generation increases when constantKeys, which are the group keys that a batch shares, change.
+	generation   int32
+	constantKeys []schema.Value
+}
+
+// ReduceRun implements merge.RunReducer.
+func (r *Reducer) ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end int) []byte {
+	block := vectors.Block
+	if r.output = buffer; r.vectors != vectors || r.block != block || r.blockGeneration != block.Generation {
+		r.vectors, r.block, r.blockGeneration, r.blockNumber = vectors, block, block.Generation, r.blockNumber+1
+		for _, cell := range r.cells {
+			cell.enterBlock(vectors, r.blockNumber)
+		}
+	}
+	for start < end && !r.isFull {
+		r.batchKey = block.AppendKey(r.batchKey[:0], start)
+		isInside, stop := r.admitRow(r.batchKey), end
+		if len(r.keys.boundary) > 0 {
+			stop = max(min(block.SearchForward(start, r.keys.boundary), end), start+1)
+		} else if !r.keys.isLocated {
+			stop = start + 1
+		}
+		if !isInside {
+			start = stop
+		} else if r.readKey(r.batchKey) {
+			start = r.reduceBatch(start, r.findRuns(start, min(stop, start+max(maxBatchValueCount/r.termCount, 1))))
+		} else {
+			start++
+		}
+	}
+	return r.output
+}
+
+// findRuns sets runs to those of the batch that starts at batchKey, and returns its end.
+func (r *Reducer) findRuns(start, stop int) (end int) {
+	block, shape, key := r.block, &r.shape, r.batchKey
+	var first int64
+	if r.variable >= 0 {
+		first = r.values[r.variable].GetInt64()
+	}
+	run := block.GetRunAt(start)
+	format, firstSuffix := run.Format, run.GetSuffix(start)
+	if shape.digitCount == 0 || format == columnar.NoSuffix || format > columnar.MaxDecimalSuffix {
+		if end = start + 1; r.Schema == nil {
+			end = r.findGroupEnd(start, stop)
+		}
+		r.runs = append(r.runs[:0], keyRun{first: first, count: end - start})
+		return end
+	}
+	// A greater distance would carry into the digits before the variable.
+	suffixRange := uint64(schema.GetPowerOfTen(min(shape.digitCount, format.GetLength())))
+	maxDistance, prefixLength := suffixRange-1-firstSuffix%suffixRange, len(key)-format.GetLength()
+	if shape.digitCount > format.GetLength() && shape.multiplier > 0 {
+		maxDistance = min(maxDistance, uint64((1<<63-1-first)/shape.multiplier))
+	}
+	_, seriesEnd := block.GetSeries(start)
+	for r.runs, end = r.runs[:0], start; end < stop; {
+		if run = block.GetRunAt(end); end >= seriesEnd {
+			if r.nextKey = block.AppendKey(r.nextKey[:0], end); run.Format != format || len(r.nextKey) != len(key) || !bytes.Equal(r.nextKey[:prefixLength], key[:prefixLength]) {
+				break
+			}
+		}
+		distance, count := run.GetSuffix(end)-firstSuffix, min(run.End, stop)-end
+		if distance > maxDistance || count <= 0 {
+			break
+		}
+		if run.GetSuffix(end+count-1)-firstSuffix > maxDistance {
+			count = int((maxDistance-distance)/run.Step) + 1
+		}
+		r.runs = append(r.runs, keyRun{first: first + int64(distance)*shape.multiplier, step: int64(run.Step) * shape.multiplier, count: count})
+		end += count
+	}
+	return max(end, start+1)
+}
+
+// findGroupEnd returns an index in (start, stop] before which all keys start with the groupBytes of batchKey.
+func (r *Reducer) findGroupEnd(start, stop int) int {
+	switch groupBytes := r.shape.groupBytes; {
+	case groupBytes == 0:
+		return stop
+	case groupBytes > len(r.batchKey):
+		return start + 1
+	case groupBytes <= len(r.batchKey)-r.block.GetRunAt(start).Format.GetLength():
+		if _, seriesEnd := r.block.GetSeries(start); seriesEnd >= stop {
+			return stop
+		}
+	}
+	if r.nextKey = row.AppendPrefixEnd(r.nextKey[:0], r.batchKey[:r.shape.groupBytes]); len(r.nextKey) > 0 {
+		index, _ := r.block.Search(r.nextKey)
+		return max(min(index, stop), start+1)
+	}
+	return stop
+}
+
+// reduceBatch returns the index of the next row to read. The values of the key at start are set.
+func (r *Reducer) reduceBatch(start, end int) int {
+	count := end - start
+	r.batchStart, r.batchRowCount, r.variables = start, count, r.variables[:0]
+	r.work += batchWork + count*r.termCount/vectorTermsPerWork
+	r.exceptions, r.selected = resizeSlice(r.exceptions, count), nil
+	fillMask(r.exceptions, count < minBatchRowCount)
+	for _, cell := range r.cells {
+		if cell.loadVectors(r.vectors, start, end, len(r.keys.boundary) > 0 && count >= minSparseRowCount); count >= minBatchRowCount {
+			cell.markExceptions(r.exceptions)
+		}
+	}
+	if count >= minBatchRowCount {
+		r.computeMasks()
+	}
+	for index := 0; index < count; index++ {
+		if r.hasGroups() {
+			length := bytes.IndexByte(r.exceptions[index:], 1)
+			if length < 0 {
+				length = count - index
+			}
+			if r.addRows(index, index+length); index+length == count {
+				break
+			}
+			index += length
+		} else if r.exceptions[index] == 0 && r.selected != nil && r.selected[index] == 0 {
+			r.ValidRowCount++
+			continue
+		}
+		if r.key, r.rowIndex = nil, start+index; r.isOverBudget() {
+			r.stopAt(r.getKey())
+			return end
+		}
+		r.loadRow(index)
+		if r.reduceValues(); r.isFull || !r.keys.isInside {
+			return start + index + 1
+		}
+	}
+	return end
+}
+
+func (r *Reducer) computeMasks() {
+	if r.fillFromWindows(); r.filter != nil {
+		r.selected = r.computeMask(r.filter)
+	}
+	for _, a := range r.accumulators {
+		if a.mask = r.selected; a.filter != nil {
+			a.mask = intersectMasks(&a.maskBuffer, a.mask, r.computeMask(a.filter))
+		}
+		if a.cell != nil {
+			a.mask = intersectMasks(&a.maskBuffer, a.mask, a.cell.present)
+		}
+	}
+	for index, key := range r.groupKeys {
+		if r.getScope(key.Column) == scopeConstant && r.constantKeys[index] != r.values[key.Column] {
+			r.constantKeys[index], r.generation = r.values[key.Column], r.generation+1
+		}
+	}
+}
+
+// loadVariable sets the variable's value to that of the batch's row at index.
+func (r *Reducer) loadVariable(index int) {
+	if r.variable < 0 || r.batchRowCount == 1 {
+		return
+	}
+	number := r.runs[0].first + int64(index)*r.runs[0].step
+	if index >= r.runs[0].count {
+		for position := 0; len(r.variables) < r.batchRowCount; position++ {
+			for run, element := &r.runs[position], 0; element < run.count; element++ {
+				r.variables = append(r.variables, run.first+int64(element)*run.step)
+			}
+		}
+		number = r.variables[index]
+	}
+	r.values[r.variable] = newKeyValue(r.columns[r.variable].Type, number)
+}
+
+func (r *Reducer) loadRow(index int) {
+	r.loadVariable(index)
+	for _, cell := range r.cells {
+		if cell.loadRow(index, &r.values[cell.index]); cell.isFirst && !cell.isPending && r.values[cell.index].IsNull() {
+			cell.text = r.vectors.AppendFirstValue(cell.text[:0], r.batchStart+index)
+			cell.pending, cell.isPending = cell.text, true
+		}
+	}
+}
+
+// addRows adds the batch's rows [start, end), none of which is an exception, to their groups.
+func (r *Reducer) addRows(start, end int) {
+	r.ValidRowCount += end - start
+	spans, selected, bucketIDs := r.spans[:0], r.selected, r.bucketIDs
+	for start < end {
+		if selected != nil && selected[start] == 0 { // A span starts with a selected row, so no group is empty.
+			length := bytes.IndexByte(selected[start:end], 1)
+			if length < 0 {
+				break
+			}
+			start += length
+		}
+		spanEnd := end
+		if len(r.variableKeys) > 0 {
+			for spanEnd = start + 1; spanEnd < end && bucketIDs[spanEnd] == bucketIDs[start]; {
+				spanEnd++
+			}
+		}
+		var group int32
+		switch {
+		case len(r.cellKeys) > 0:
+			spanEnd, group = r.findCellSpan(start, spanEnd)
+		case len(r.variableKeys) == 0:
+			group = r.findGroup()
+		default:
+			known := &r.buckets[bucketIDs[start]]
+			if known.generation != r.generation {
+				r.loadVariable(start)
+				*known = bucket{r.findGroup(), r.generation}
+			}
+			group = known.group
+		}
+		spans, start = append(spans, span{int32(start), int32(spanEnd), group}), spanEnd
+	}
+	if r.spans = spans; len(spans) > 0 {
+		for _, a := range r.accumulators {
+			r.addSpans(a, spans)
+		}
+	}
+}
+
+// findCellSpan returns the group of the row at start, and the first row up to end that has other cells in its group keys.
+func (r *Reducer) findCellSpan(start, end int) (spanEnd int, group int32) {
+	r.loadVariable(start)
+	for _, cell := range r.cellKeys {
+		if cell.loadRow(start, &r.values[cell.index]); cell.isPending {
+			r.values[cell.index], _ = cell.DecodeCell(cell.pending)
+		}
+		for _, vector := range [...][]int64{cell.codes, cell.numbers} {
+			for index := start + 1; vector != nil && index < end; index++ {
+				if vector[index] != vector[start] {
+					end = index
+				}
+			}
+		}
+	}
+	r.work += len(r.groupKeys) * rowWork
+	return end, r.findGroup()
+}

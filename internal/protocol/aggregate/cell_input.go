@@ -1,0 +1,186 @@
+package aggregate
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+)
+
+// maxCode is above the code of every string of a block.
+const maxCode = columnar.CodeFirstString + columnar.MaxRowCount
+
+// The entries of a codeCache.
+const codeUnknown, codeFalse, codeTrue = 0, 1, 2
+
+// codeCache has a result for each code of a column of one block.
+type codeCache struct {
+	blockNumber int
+	entries     *[maxCode + 1]uint8
+}
+
+func (c *codeCache) getEntries(blockNumber int) *[maxCode + 1]uint8 {
+	if c.entries == nil {
+		c.entries = new([maxCode + 1]uint8)
+	} else if c.blockNumber != blockNumber {
+		clear(c.entries[:])
+	}
+	c.blockNumber = blockNumber
+	return c.entries
+}
+
+// cellInput is a column outside the key that a plan reads.
+type cellInput struct {
+	*schema.Column
+	index int
+	// isFirst stands for the first cell of each row, whatever its name.
+	isFirst    bool
+	isInFilter bool
+	// needsNumbers is set for a sum, a minimum or a maximum, which take no strings as a vector.
+	needsNumbers bool
+	// pending is the current row's cell, if isPending says that it is not decoded yet.
+	pending   []byte
+	isPending bool
+
+	// stored is the column of the current block, or nil. If hasNumbers is set, convertNumber reads its numbers.
+	stored      *columnar.Column
+	position    int
+	blockNumber int
+	hasNumbers  bool
+	// codes and numbers are those of the batch. codes is nil if every row has a number, and so is present.
+	codes, numbers           []int64
+	present                  []uint8
+	codeBuffer, numberBuffer []int64
+	presentBuffer, text      []byte
+	exceptionalCodes         codeCache
+}
+
+func (c *cellInput) enterBlock(vectors *columnar.Vectors, blockNumber int) {
+	c.stored, c.blockNumber, c.hasNumbers = nil, blockNumber, false
+	for rest := vectors.ColumnSet; rest != 0 && c.stored == nil; rest &= rest - 1 {
+		c.position = bits.TrailingZeros64(rest)
+		if column := &vectors.Block.Columns[c.position]; c.isFirst || bytes.Equal(column.Qualifier, c.Cell.Qualifier) && bytes.Equal(column.Family, c.Cell.Family) {
+			c.stored = column
+		}
+	}
+	switch {
+	case c.stored == nil:
+	case c.stored.Kind == columnar.KindDecimal:
+		c.hasNumbers = !c.IsBinary && (c.Type == schema.TypeNumeric || c.Type == schema.TypeDouble || c.Type == schema.TypeBigint && c.stored.Scale == 0)
+	case c.stored.Kind == columnar.KindInteger:
+		c.hasNumbers = c.IsBinary && c.Type == schema.TypeBigint && c.stored.Length == 8
+	case c.stored.Kind == columnar.KindFloat:
+		c.hasNumbers = c.IsBinary && c.Type == schema.TypeDouble
+	}
+}
+
+// convertNumber returns what DecodeCell makes of the bytes of a number. It is monotonic.
+func (c *cellInput) convertNumber(number int64) schema.Value {
+	const maxExactDouble = 1 << 53
+	switch format := &c.stored.Format; {
+	case c.Type == schema.TypeBigint:
+		return schema.NewBigint(number)
+	case c.Type == schema.TypeNumeric:
+		scale := format.Scale
+		for ; scale > format.MinScale && number%10 == 0; scale-- {
+			number /= 10
+		}
+		return schema.NewNumeric(number, int(scale))
+	case c.IsBinary || number > -maxExactDouble && number < maxExactDouble:
+		return schema.NewDouble(float64(number) / float64(schema.GetPowerOfTen(int(format.Scale))))
+	default:
+		value, _ := c.DecodeCell(format.AppendValue(nil, number))
+		return value
+	}
+}
+
+// decodeCode returns the value of a code other than CodeNumber.
+func (c *cellInput) decodeCode(code int64) (_ schema.Value, fits bool) {
+	if code == columnar.CodeAbsent {
+		return schema.Value{}, true
+	}
+	return c.DecodeCell(c.stored.GetString(code))
+}
+
+// loadVectors sets codes and numbers to those of the rows [start, end). If isSparse is set, it decodes no others.
+func (c *cellInput) loadVectors(vectors *columnar.Vectors, start, end int, isSparse bool) {
+	c.codes, c.numbers = nil, nil
+	if c.stored == nil {
+		return
+	}
+	if hasCodes := !c.stored.HasOnlyNumbers(); hasCodes && isSparse {
+		c.codeBuffer = resizeSlice(c.codeBuffer, end-start)
+		c.stored.DecodeCodes(start, c.codeBuffer)
+		c.codes = c.codeBuffer
+	} else if hasCodes {
+		c.codes = vectors.GetCodes(c.position)[start:end]
+	}
+	if hasNumbers := c.stored.Kind != columnar.KindBytes; hasNumbers && isSparse {
+		c.numberBuffer = resizeSlice(c.numberBuffer, end-start)
+		c.stored.DecodeNumbers(start, c.numberBuffer)
+		c.numbers = c.numberBuffer
+	} else if hasNumbers {
+		c.numbers = vectors.GetNumbers(c.position)[start:end]
+	}
+}
+
+// markExceptions sets present, and sets exceptions for the rows whose cell only the row path can take.
+func (c *cellInput) markExceptions(exceptions []uint8) {
+	if c.present = nil; c.stored != nil && c.codes == nil {
+		if !c.hasNumbers {
+			fillMask(exceptions, true)
+		}
+		return
+	}
+	c.presentBuffer = resizeSlice(c.presentBuffer, len(exceptions))
+	present := c.presentBuffer
+	if c.present = present; c.stored == nil {
+		clear(present)
+		return
+	}
+	fillMask(present, true)
+	results := c.exceptionalCodes.getEntries(c.blockNumber)
+	for index, code := range c.codes[:len(exceptions)] {
+		if result := &results[min(uint64(code), maxCode)]; *result == codeFalse {
+			continue
+		} else if code == columnar.CodeAbsent {
+			present[index] = 0
+			exceptions[index] |= uint8(convertFlag(c.isFirst))
+		} else {
+			if *result == codeUnknown {
+				*result = codeFalse + uint8(convertFlag(c.isExceptional(code)))
+			}
+			exceptions[index] |= *result - codeFalse
+		}
+	}
+}
+
+func (c *cellInput) isExceptional(code int64) bool {
+	if code == columnar.CodeNumber {
+		return !c.hasNumbers
+	} else if c.needsNumbers {
+		return true
+	}
+	_, fits := c.decodeCode(code)
+	return !fits
+}
+
+// loadRow sets value to the cell of the batch's row at index, or makes that pending.
+func (c *cellInput) loadRow(index int, value *schema.Value) {
+	code := int64(columnar.CodeNumber)
+	if c.codes != nil {
+		code = c.codes[index]
+	}
+	switch c.isPending = false; {
+	case c.stored == nil || code == columnar.CodeAbsent:
+		*value = schema.Value{}
+	case code != columnar.CodeNumber || c.numbers == nil:
+		c.pending, c.isPending = c.stored.GetString(code), true
+	case c.hasNumbers:
+		*value = c.convertNumber(c.numbers[index])
+	default:
+		c.text = c.stored.AppendValue(c.text[:0], c.numbers[index])
+		c.pending, c.isPending = c.text, true
+	}
+}

@@ -1,0 +1,138 @@
+package aggregate
+
+import (
+	"bytes"
+	"sort"
+	"strconv"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// keyFilter divides the keys of a scan into stretches that a Plan reads and stretches that it skips.
+// A boundary is a position between keys, so the rule is the same in both directions.
+type keyFilter struct {
+	plan *Plan
+	// Every key before boundary is read if isInside is set, and skipped otherwise. An empty
+	// boundary is the end of the scan. Neither applies until isLocated is set.
+	boundary            []byte
+	isInside, isLocated bool
+	window              row.Range
+	// prefix is that of the last result, and has had prefixRowCount results.
+	prefix         []byte
+	prefixRowCount int
+}
+
+func (f *keyFilter) hasPassed(key, boundary []byte) bool {
+	return len(boundary) > 0 && (bytes.Compare(key, boundary) < 0) == f.plan.IsReverse
+}
+
+// admitKey reports whether the plan reads key. Its arguments must follow the order of the scan.
+func (f *keyFilter) admitKey(key []byte) bool {
+	if !f.isLocated || f.hasPassed(key, f.boundary) {
+		f.isLocated = true
+		f.locateKey(key)
+	}
+	return f.isInside
+}
+
+func (f *keyFilter) setBoundary(isInside bool, forward, reverse []byte) {
+	if f.plan.IsReverse {
+		forward = reverse
+	}
+	f.isInside, f.boundary = isInside, append(f.boundary[:0], forward...)
+}
+
+func (f *keyFilter) locateKey(key []byte) {
+	var keys row.Range
+	if ranges := f.plan.Ranges; len(ranges) > 0 {
+		index := sort.Search(len(ranges), func(index int) bool { return ranges[index].EndsAfter(key) })
+		if index == len(ranges) || !ranges[index].Contains(key) {
+			var next, previous row.Range
+			if index < len(ranges) {
+				next = ranges[index]
+			}
+			if index > 0 {
+				previous = ranges[index-1]
+			}
+			f.setBoundary(false, next.Start, previous.End)
+			return
+		}
+		keys = ranges[index]
+	}
+	skip := &f.plan.Skip
+	if skip.PartCount > 0 {
+		prefix, isFound := f.plan.Schema.CutPrefix(key, skip.PartCount)
+		if !isFound { // The reducer decides on a key that does not fit.
+			f.isLocated, f.isInside, f.boundary = false, true, f.boundary[:0]
+			return
+		}
+		f.window = appendRange(f.window, prefix, skip.Rest)
+		if isBelow := bytes.Compare(key, f.window.Start) < 0; isBelow || !f.window.EndsAfter(key) {
+			if f.setBoundary(false, f.window.Start, f.window.End); isBelow == f.plan.IsReverse {
+				f.skipPrefix(prefix, skip.PartCount)
+			}
+			return
+		}
+		keys = keys.Intersect(f.window)
+	}
+	f.setBoundary(true, keys.End, keys.Start)
+}
+
+// skipPrefix skips the other keys that start with prefix, which is their first partCount parts.
+func (f *keyFilter) skipPrefix(prefix []byte, partCount int) {
+	f.isLocated = true
+	f.setBoundary(false, prefix, prefix)
+	if f.plan.IsReverse {
+		return
+	}
+	// After a padded number, the next keys that fit have the next number. Starting at its window saves a seek.
+	part := &f.plan.Schema.KeyParts[partCount-1]
+	end := len(prefix) - len(part.Separator)
+	for index := end - 1; partCount == f.plan.Skip.PartCount && index >= end-part.Width && prefix[index]-'0' <= 9; index-- {
+		if f.boundary[index]++; prefix[index] < '9' {
+			f.boundary = append(f.boundary, f.plan.Skip.Rest.Start...)
+			return
+		}
+		f.boundary[index] = '0'
+	}
+	f.boundary = row.AppendPrefixEnd(f.boundary[:0], prefix)
+}
+
+// countResult counts a result row with a key that fits, and skips the rest of a prefix that has reached its limit.
+func (f *keyFilter) countResult(key []byte) {
+	prefix, _ := f.plan.Schema.CutPrefix(key, f.plan.PrefixPartCount)
+	if !bytes.Equal(prefix, f.prefix) {
+		f.prefix, f.prefixRowCount = append(f.prefix[:0], prefix...), 0
+	}
+	if f.prefixRowCount++; f.prefixRowCount >= f.plan.PrefixLimit {
+		f.skipPrefix(prefix, f.plan.PrefixPartCount)
+	}
+}
+
+// GetSeekKey implements merge.SeekingReducer.
+func (r *Reducer) GetSeekKey() (key []byte, isFull bool) {
+	if r.isFull || !r.keys.isLocated || r.keys.isInside {
+		return nil, r.isFull
+	}
+	return r.keys.boundary, len(r.keys.boundary) == 0
+}
+
+// GetSuffixRange implements merge.SeekingReducer, for a skip scan of the digits that end each key.
+func (r *Reducer) GetSuffixRange() columnar.SuffixRange {
+	if r.Skip.PartCount == 0 || r.Skip.PartCount != len(r.Schema.KeyParts)-1 || r.ReadsAllFiles {
+		return columnar.SuffixRange{}
+	}
+	part := &r.Schema.KeyParts[r.Skip.PartCount]
+	if part.Separator != "" || part.Width > int(columnar.MaxDecimalSuffix) {
+		return columnar.SuffixRange{}
+	}
+	suffixes := columnar.SuffixRange{Format: columnar.SuffixFormat(part.Width), Highest: uint64(part.GetMaxNumber())}
+	if start, err := strconv.ParseUint(string(r.Skip.Rest.Start), 10, 64); err == nil && len(r.Skip.Rest.Start) == part.Width {
+		suffixes.Lowest = start
+	}
+	if end, err := strconv.ParseUint(string(r.Skip.Rest.End), 10, 64); err == nil && len(r.Skip.Rest.End) == part.Width && end > 0 {
+		suffixes.Highest = end - 1
+	}
+	return suffixes
+}

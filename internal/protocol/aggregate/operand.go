@@ -1,0 +1,194 @@
+package aggregate
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
+)
+
+const (
+	microsecondsPerSecond = 1_000_000
+	secondsPerDay         = 24 * 3600
+	maxCachedZoneCount    = 256
+)
+
+// zoneCache saves the pages of a query from reading a zone's file.
+var zoneCache struct {
+	sync.Mutex
+	locations map[string]*time.Location
+}
+
+func loadLocation(name string) (*time.Location, error) {
+	zoneCache.Lock()
+	location := zoneCache.locations[name]
+	zoneCache.Unlock()
+	if location != nil {
+		return location, nil
+	}
+	location, err := timezone.LoadLocation(name)
+	if err != nil || location == time.Local { // Local would differ between the servers.
+		return nil, fmt.Errorf("time zone is %.64q, expected a name such as Europe/Berlin, or an offset such as UTC+1: %w", name, row.ErrInvalid)
+	}
+	zoneCache.Lock()
+	defer zoneCache.Unlock()
+	if len(zoneCache.locations)%maxCachedZoneCount == 0 {
+		zoneCache.locations = map[string]*time.Location{}
+	}
+	zoneCache.locations[name] = location
+	return location, nil
+}
+
+// operand evaluates an Operand. It keeps its last results, since consecutive times are close.
+type operand struct {
+	Operand
+	location *time.Location
+	// query is that of timePeriodStart.
+	query *Query
+	// The times from zoneStartSeconds until before zoneEndSeconds have the UTC offset offsetSeconds.
+	zoneStartSeconds, zoneEndSeconds, offsetSeconds int64
+	// result is that of the times from firstSeconds until before endSeconds. They are local, except for timePeriodStart.
+	firstSeconds, endSeconds, result int64
+}
+
+func (o *Operand) isColumn() bool { return o.Function == TimeIdentity && !o.IsLocal }
+
+func roundDown(number, unit int64) int64 {
+	remainder := number % unit
+	return number - remainder - unit&(remainder>>63)
+}
+
+// evaluate returns the operand for a value of its column.
+func (o *operand) evaluate(value schema.Value) schema.Value {
+	if o.isColumn() || value.IsNull() {
+		return value
+	}
+	return o.evaluateTime(value.GetInt64())
+}
+
+func (o *operand) evaluateTime(microseconds int64) schema.Value {
+	if o.Function == timePeriodStart && o.query.IsIntervalEnd {
+		microseconds-- // An interval that ends with a period belongs to it.
+	}
+	seconds := roundDown(microseconds, microsecondsPerSecond) / microsecondsPerSecond
+	if o.Function == timePeriodStart {
+		return schema.NewTimestamp(o.findPeriodStart(o.query.Period, seconds) * microsecondsPerSecond)
+	}
+	offset := o.getOffset(seconds)
+	if o.IsLocal {
+		microseconds += offset * microsecondsPerSecond
+	}
+	switch o.Function {
+	case TimeIdentity:
+		return schema.NewTimestamp(microseconds)
+	case TimeBin:
+		return schema.NewTimestamp(o.Origin + roundDown(microseconds-o.Origin, o.Stride))
+	case TimeExtract:
+		return schema.NewBigint(o.extractField(seconds + offset))
+	default:
+		return schema.NewTimestamp(o.truncateTime(seconds+offset, offset) * microsecondsPerSecond)
+	}
+}
+
+// getOffset returns the UTC offset in seconds at a time.
+func (o *operand) getOffset(seconds int64) int64 {
+	if seconds < o.zoneStartSeconds || seconds >= o.zoneEndSeconds {
+		local := time.Unix(seconds, 0).In(o.location)
+		_, offset := local.Zone()
+		start, end := local.ZoneBounds()
+		o.zoneStartSeconds, o.zoneEndSeconds, o.offsetSeconds = start.Unix(), end.Unix(), int64(offset)
+		if end.IsZero() {
+			o.zoneEndSeconds = math.MaxInt64
+		}
+	}
+	return o.offsetSeconds
+}
+
+// enterDay returns the start of the day of localSeconds, unless result is already that of the day.
+func (o *operand) enterDay(localSeconds int64) (day time.Time, isNew bool) {
+	if localSeconds >= o.firstSeconds && localSeconds < o.endSeconds {
+		return day, false
+	}
+	o.firstSeconds = roundDown(localSeconds, secondsPerDay)
+	o.endSeconds = o.firstSeconds + secondsPerDay
+	return time.Unix(o.firstSeconds, 0).UTC(), true
+}
+
+// dayFields has the fields that are the same throughout a day.
+var dayFields = map[TimeUnit]func(day time.Time) int{
+	UnitDay:          time.Time.Day,
+	UnitWeek:         func(day time.Time) int { _, week := day.ISOWeek(); return week },
+	UnitMonth:        func(day time.Time) int { return int(day.Month()) },
+	UnitQuarter:      func(day time.Time) int { return int(day.Month()+2) / 3 },
+	UnitYear:         func(day time.Time) int { return skipYearZero(day.Year()) },
+	UnitDayOfWeek:    func(day time.Time) int { return int(day.Weekday()) },
+	UnitISODayOfWeek: func(day time.Time) int { return int(day.Weekday()+6)%7 + 1 },
+	UnitDayOfYear:    time.Time.YearDay,
+	UnitISOYear:      func(day time.Time) int { year, _ := day.ISOWeek(); return skipYearZero(year) },
+}
+
+// skipYearZero makes 1 BC the year -1, as PostgreSQL does.
+func skipYearZero(year int) int { return year - 1 + min(year, 1) }
+
+func (o *operand) extractField(localSeconds int64) int64 {
+	day, isNew := o.enterDay(localSeconds)
+	switch {
+	case o.Unit == UnitHour:
+		return (localSeconds - o.firstSeconds) / 3600
+	case o.Unit == UnitMinute:
+		return (localSeconds - o.firstSeconds) / 60 % 60
+	case isNew:
+		o.result = int64(dayFields[o.Unit](day))
+	}
+	return o.result
+}
+
+// truncateTime keeps the offset for a unit below a day, as PostgreSQL does.
+func (o *operand) truncateTime(localSeconds, offset int64) int64 {
+	if o.IsLocal {
+		offset = 0
+	}
+	switch o.Unit {
+	case UnitSecond:
+		return localSeconds - offset
+	case UnitMinute:
+		return roundDown(localSeconds, 60) - offset
+	case UnitHour:
+		return roundDown(localSeconds, 3600) - offset
+	}
+	start, isNew := o.enterDay(localSeconds)
+	if !isNew {
+		return o.result
+	}
+	switch year, month, day := start.Date(); o.Unit {
+	case UnitWeek:
+		start = start.AddDate(0, 0, -int(start.Weekday()+6)%7)
+	case UnitMonth:
+		start = start.AddDate(0, 0, 1-day)
+	case UnitQuarter:
+		start = time.Date(year, month-(month-1)%3, 1, 0, 0, 0, 0, time.UTC)
+	case UnitYear:
+		start = time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
+	}
+	if o.result = start.Unix(); !o.IsLocal {
+		o.result = convertLocalTime(o.result, o.location)
+	}
+	return o.result
+}
+
+// convertLocalTime returns the Unix seconds of a local time. As in PostgreSQL, a repeated time has
+// the offset after the change, and a skipped time has that before it.
+func convertLocalTime(localSeconds int64, location *time.Location) int64 {
+	getOffset := func(seconds int64) int64 {
+		_, offset := time.Unix(seconds, 0).In(location).Zone()
+		return int64(offset)
+	}
+	if after := getOffset(localSeconds + secondsPerDay); getOffset(localSeconds-after) == after {
+		return localSeconds - after
+	}
+	return localSeconds - getOffset(localSeconds-secondsPerDay)
+}
