@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Under a TTL with min_versions, a version expires by those in newer files.
+type FileReference_Versions int32
+
+const (
+	FileReference_VERSIONS_UNSPECIFIED FileReference_Versions = 0
+	// Each row has every version of its columns, and a purge removes it from the older files.
+	FileReference_VERSIONS_COMPLETE FileReference_Versions = 1
+	// A compaction could not give a row the versions of the older files, as if the row is large.
+	FileReference_VERSIONS_INCOMPLETE FileReference_Versions = 2
+)
+
+// Enum value maps for FileReference_Versions.
+var (
+	FileReference_Versions_name = map[int32]string{
+		0: "VERSIONS_UNSPECIFIED",
+		1: "VERSIONS_COMPLETE",
+		2: "VERSIONS_INCOMPLETE",
+	}
+	FileReference_Versions_value = map[string]int32{
+		"VERSIONS_UNSPECIFIED": 0,
+		"VERSIONS_COMPLETE":    1,
+		"VERSIONS_INCOMPLETE":  2,
+	}
+)
+
+func (x FileReference_Versions) Enum() *FileReference_Versions {
+	p := new(FileReference_Versions)
+	*p = x
+	return p
+}
+
+func (x FileReference_Versions) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FileReference_Versions) Descriptor() protoreflect.EnumDescriptor {
+	return file_regiondb_v1_manifest_proto_enumTypes[0].Descriptor()
+}
+
+func (FileReference_Versions) Type() protoreflect.EnumType {
+	return &file_regiondb_v1_manifest_proto_enumTypes[0]
+}
+
+func (x FileReference_Versions) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FileReference_Versions.Descriptor instead.
+func (FileReference_Versions) EnumDescriptor() ([]byte, []int) {
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{6, 0}
+}
+
 // Manifest lists everything needed to open a region.
 type Manifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -641,7 +693,8 @@ type FileReference struct {
 	// A purge has begun, and has yet to apply the deletions of newer files to this one.
 	AwaitsPurge bool `protobuf:"varint,19,opt,name=awaits_purge,json=awaitsPurge,proto3" json:"awaits_purge,omitempty"`
 	// Bytes of this file whose rows an older file has too.
-	OverlapBytes uint64 `protobuf:"varint,22,opt,name=overlap_bytes,json=overlapBytes,proto3" json:"overlap_bytes,omitempty"`
+	OverlapBytes uint64                 `protobuf:"varint,22,opt,name=overlap_bytes,json=overlapBytes,proto3" json:"overlap_bytes,omitempty"`
+	Versions     FileReference_Versions `protobuf:"varint,23,opt,name=versions,proto3,enum=regiondb.v1.FileReference_Versions" json:"versions,omitempty"`
 	// Only a change file has these: the times of its first and last change.
 	FirstChangeTime int64 `protobuf:"varint,20,opt,name=first_change_time,json=firstChangeTime,proto3" json:"first_change_time,omitempty"`
 	LastChangeTime  int64 `protobuf:"varint,21,opt,name=last_change_time,json=lastChangeTime,proto3" json:"last_change_time,omitempty"`
@@ -819,6 +872,13 @@ func (x *FileReference) GetOverlapBytes() uint64 {
 	return 0
 }
 
+func (x *FileReference) GetVersions() FileReference_Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return FileReference_VERSIONS_UNSPECIFIED
+}
+
 func (x *FileReference) GetFirstChangeTime() int64 {
 	if x != nil {
 		return x.FirstChangeTime
@@ -893,7 +953,7 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\"j\n" +
 	"\fSchemaChange\x12<\n" +
 	"\x0fprevious_schema\x18\x01 \x01(\v2\x13.regiondb.v1.SchemaR\x0epreviousSchema\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xc4\a\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xdb\b\n" +
 	"\rFileReference\x12+\n" +
 	"\x04file\x18\x01 \x01(\v2\x17.regiondb.v1.StoredFileR\x04file\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -915,9 +975,14 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x10window_timestamp\x18\x11 \x01(\x03R\x0fwindowTimestamp\x122\n" +
 	"\x15last_expiry_timestamp\x18\x12 \x01(\x03R\x13lastExpiryTimestamp\x12!\n" +
 	"\fawaits_purge\x18\x13 \x01(\bR\vawaitsPurge\x12#\n" +
-	"\roverlap_bytes\x18\x16 \x01(\x04R\foverlapBytes\x12*\n" +
+	"\roverlap_bytes\x18\x16 \x01(\x04R\foverlapBytes\x12?\n" +
+	"\bversions\x18\x17 \x01(\x0e2#.regiondb.v1.FileReference.VersionsR\bversions\x12*\n" +
 	"\x11first_change_time\x18\x14 \x01(\x03R\x0ffirstChangeTime\x12(\n" +
-	"\x10last_change_time\x18\x15 \x01(\x03R\x0elastChangeTimeB6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
+	"\x10last_change_time\x18\x15 \x01(\x03R\x0elastChangeTime\"T\n" +
+	"\bVersions\x12\x18\n" +
+	"\x14VERSIONS_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11VERSIONS_COMPLETE\x10\x01\x12\x17\n" +
+	"\x13VERSIONS_INCOMPLETE\x10\x02B6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
 
 var (
 	file_regiondb_v1_manifest_proto_rawDescOnce sync.Once
@@ -931,39 +996,42 @@ func file_regiondb_v1_manifest_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_manifest_proto_rawDescData
 }
 
+var file_regiondb_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_regiondb_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_regiondb_v1_manifest_proto_goTypes = []any{
-	(*Manifest)(nil),       // 0: regiondb.v1.Manifest
-	(*ChangeLog)(nil),      // 1: regiondb.v1.ChangeLog
-	(*UploadReceipt)(nil),  // 2: regiondb.v1.UploadReceipt
-	(*RestoreReceipt)(nil), // 3: regiondb.v1.RestoreReceipt
-	(*IssueTimeRange)(nil), // 4: regiondb.v1.IssueTimeRange
-	(*SchemaChange)(nil),   // 5: regiondb.v1.SchemaChange
-	(*FileReference)(nil),  // 6: regiondb.v1.FileReference
-	(*LogSource)(nil),      // 7: regiondb.v1.LogSource
-	(*Schema)(nil),         // 8: regiondb.v1.Schema
-	(*StoredFile)(nil),     // 9: regiondb.v1.StoredFile
+	(FileReference_Versions)(0), // 0: regiondb.v1.FileReference.Versions
+	(*Manifest)(nil),            // 1: regiondb.v1.Manifest
+	(*ChangeLog)(nil),           // 2: regiondb.v1.ChangeLog
+	(*UploadReceipt)(nil),       // 3: regiondb.v1.UploadReceipt
+	(*RestoreReceipt)(nil),      // 4: regiondb.v1.RestoreReceipt
+	(*IssueTimeRange)(nil),      // 5: regiondb.v1.IssueTimeRange
+	(*SchemaChange)(nil),        // 6: regiondb.v1.SchemaChange
+	(*FileReference)(nil),       // 7: regiondb.v1.FileReference
+	(*LogSource)(nil),           // 8: regiondb.v1.LogSource
+	(*Schema)(nil),              // 9: regiondb.v1.Schema
+	(*StoredFile)(nil),          // 10: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_manifest_proto_depIdxs = []int32{
-	6,  // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
-	7,  // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
-	8,  // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
-	5,  // 3: regiondb.v1.Manifest.schema_change:type_name -> regiondb.v1.SchemaChange
-	4,  // 4: regiondb.v1.Manifest.forgotten_requests:type_name -> regiondb.v1.IssueTimeRange
-	2,  // 5: regiondb.v1.Manifest.upload_receipts:type_name -> regiondb.v1.UploadReceipt
-	3,  // 6: regiondb.v1.Manifest.restore_receipts:type_name -> regiondb.v1.RestoreReceipt
-	4,  // 7: regiondb.v1.Manifest.unused_request_times:type_name -> regiondb.v1.IssueTimeRange
-	1,  // 8: regiondb.v1.Manifest.change_log:type_name -> regiondb.v1.ChangeLog
-	6,  // 9: regiondb.v1.ChangeLog.files:type_name -> regiondb.v1.FileReference
-	4,  // 10: regiondb.v1.ChangeLog.clock_steps:type_name -> regiondb.v1.IssueTimeRange
-	4,  // 11: regiondb.v1.ChangeLog.lost_times:type_name -> regiondb.v1.IssueTimeRange
-	8,  // 12: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
-	9,  // 13: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
+	8,  // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
+	9,  // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
+	6,  // 3: regiondb.v1.Manifest.schema_change:type_name -> regiondb.v1.SchemaChange
+	5,  // 4: regiondb.v1.Manifest.forgotten_requests:type_name -> regiondb.v1.IssueTimeRange
+	3,  // 5: regiondb.v1.Manifest.upload_receipts:type_name -> regiondb.v1.UploadReceipt
+	4,  // 6: regiondb.v1.Manifest.restore_receipts:type_name -> regiondb.v1.RestoreReceipt
+	5,  // 7: regiondb.v1.Manifest.unused_request_times:type_name -> regiondb.v1.IssueTimeRange
+	2,  // 8: regiondb.v1.Manifest.change_log:type_name -> regiondb.v1.ChangeLog
+	7,  // 9: regiondb.v1.ChangeLog.files:type_name -> regiondb.v1.FileReference
+	5,  // 10: regiondb.v1.ChangeLog.clock_steps:type_name -> regiondb.v1.IssueTimeRange
+	5,  // 11: regiondb.v1.ChangeLog.lost_times:type_name -> regiondb.v1.IssueTimeRange
+	9,  // 12: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
+	10, // 13: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
+	0,  // 14: regiondb.v1.FileReference.versions:type_name -> regiondb.v1.FileReference.Versions
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_manifest_proto_init() }
@@ -977,13 +1045,14 @@ func file_regiondb_v1_manifest_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_manifest_proto_rawDesc), len(file_regiondb_v1_manifest_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_regiondb_v1_manifest_proto_goTypes,
 		DependencyIndexes: file_regiondb_v1_manifest_proto_depIdxs,
+		EnumInfos:         file_regiondb_v1_manifest_proto_enumTypes,
 		MessageInfos:      file_regiondb_v1_manifest_proto_msgTypes,
 	}.Build()
 	File_regiondb_v1_manifest_proto = out.File
