@@ -42,9 +42,10 @@ const (
 	readmissionCheckInterval = 2 * time.Second
 	failedCheckPenalty       = 4 * readmissionCheckInterval
 	// An eviction of the same process within relapseWindow of its return needs relapseFactor times the score.
-	relapseWindow       = 24 * time.Hour
-	relapseFactor       = 8
-	maxReadmissionScore = 3 * time.Hour
+	// A later one starts anew: where every host withholds time now and then, healthy machines would fill the limit.
+	relapseWindow       = 5 * time.Minute
+	relapseFactor       = 4
+	maxReadmissionScore = 90 * time.Minute
 )
 
 // speedMonitor finds the servers that are slower than their peers, and admits the demoted

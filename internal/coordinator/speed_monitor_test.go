@@ -263,7 +263,7 @@ func TestServerThatIsSlowOnlyUnderLoadStaysEvicted(t *testing.T) {
 		require.Empty(t, f.listSlowServers())
 
 		evictServer()
-		time.Sleep(150 * time.Second)
+		time.Sleep(70 * time.Second)
 		require.Equal(t, []string{"server-2"}, f.listSlowServers(), "a relapse")
 		time.Sleep(20 * time.Second)
 		require.Empty(t, f.listSlowServers())

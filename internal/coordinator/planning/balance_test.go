@@ -125,6 +125,22 @@ func TestBalancerIgnoresHarmlessLoads(t *testing.T) {
 	})
 }
 
+func TestRegionsThatAreToReturnMakeNoServerHot(t *testing.T) {
+	s := newSimulation(t, 1, 12, 0)
+	for _, region := range s.addTable(1, 240, 0.2*s.getCapacity(), 0) {
+		if region.Route.ServerId == 2 {
+			region.Route.ServerId = 1
+		}
+	}
+	s.buildInput()
+	planner, input := s.buildInput()
+	require.NotEmpty(t, new(planning.Balancer).PlanPass(planner, input).Moves)
+	for _, region := range input.Regions {
+		region.HomeID = region.Manifest.ReplicaServerIds[0]
+	}
+	require.Empty(t, new(planning.Balancer).PlanPass(planner, input).Moves)
+}
+
 func TestEachTableIsEvenAfterServersAreAdded(t *testing.T) {
 	runSeeds(t, []int{4, 12, 40}, func(t *testing.T, s *simulation) {
 		oldCount := len(s.servers)

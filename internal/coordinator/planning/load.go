@@ -73,7 +73,7 @@ func (r *Region) getSustainedRate() float64 { return min(r.RequestRate-r.SweepRa
 // measureLoads compares the rate that has lasted on each server with the higher of the mean's
 // last two. So neither a burst nor the order of the reports, when a load starts or ends, makes a server hot.
 func (b *balancePass) measureLoads() {
-	sustainedRates := make([]float64, len(b.servers))
+	sustainedRates, displacedRates := make([]float64, len(b.servers)), make([]float64, len(b.servers))
 	var peakMean, servedRate, busyCoreCount float64
 	var saturatedCount int
 	for index, server := range b.servers {
@@ -81,6 +81,9 @@ func (b *balancePass) measureLoads() {
 		for _, region := range server.owned {
 			server.rate, previousRate = server.rate+region.RequestRate, previousRate+region.PreviousRate
 			sustainedRates[index] += region.getSustainedRate()
+			if region.HomeID != region.OwnerID {
+				displacedRates[index] += region.getSustainedRate()
+			}
 		}
 		peakMean += max(server.rate, previousRate) / float64(len(b.servers))
 		servedRate, busyCoreCount = servedRate+server.rate, busyCoreCount+server.Saturation.Utilization*server.Saturation.ProcessorCount
@@ -98,7 +101,8 @@ func (b *balancePass) measureLoads() {
 		// If most servers queue, the cluster lacks capacity, and moves would only take more of it.
 		server.isSaturated = 2*saturatedCount <= len(b.servers) && sustainedRate > max(minExcessRate, minSustainedShare*server.rate) &&
 			sustainedRate > getSaturatedFactor(server.Saturation)*peakMean && !b.isSaturationOutdated(server)
-		server.isHot = server.isSaturated || sustainedRate > max(hotRateFactor*peakMean, peakMean+minExcessRate)
+		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
+		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
 		if server.isSaturated {
 			b.capacities[server.Id] = measuredCapacity{server.rate, b.Time}
 			server.scale, server.rate = demandFactor, demandFactor*server.rate
