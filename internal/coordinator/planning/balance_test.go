@@ -85,6 +85,14 @@ func TestRowThatSaturatesItsServerIsIsolated(t *testing.T) {
 	})
 }
 
+func TestHotRowOnAnIdleServerMovesNothing(t *testing.T) {
+	runSeeds(t, []int{4, 30}, func(t *testing.T, s *simulation) {
+		hot := s.addTable(1, 16*len(s.servers), 0.01*s.getCapacity(), 0)[0]
+		hot.offeredRate, hot.HottestRowShare = 0.08*serverCapacity, 0.99
+		require.Zero(t, s.runFor(time.Minute))
+	})
+}
+
 func TestNewTableUnderLoadSpreadsOverAllServers(t *testing.T) {
 	runSeeds(t, []int{4, 6, 60}, func(t *testing.T, s *simulation) {
 		s.addTable(1, 1, 60_000, 0)

@@ -16,6 +16,8 @@ const (
 	indivisibleShare = 0.9
 	// A saturated server keeps only the indivisible region that has isolationShare of its load.
 	isolationShare = 0.6
+	// Below idleCoreCount, not even one thread is saturated, so an indivisible region does not delay the others.
+	idleCoreCount = 0.6
 	// A region that no server has room for moves only if its target then has this share of the source's load.
 	maxExchangeShare = 0.8
 	// The copy of a region below smallRegionBytes is no reason to prefer a server with its files.
@@ -74,6 +76,8 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 	maxRate, maxMoveCount := b.getMaxRate(reliefLimit), 2*maxMovesPerServer
 	if source.isSaturated {
 		maxRate, maxMoveCount = min(b.meanRate, source.rate/demandFactor*reliefLimit.utilization), maxUrgentMovesPerServer
+	} else if saturation := source.Saturation; saturation.ProcessorCount > 0 && saturation.PeakUtilization*saturation.ProcessorCount < idleCoreCount && !isDivisible(source.owned[0]) {
+		maxRate += source.owned[0].RequestRate
 	}
 	if b.planLoadSplits(source, source.rate-maxRate) {
 		return
