@@ -18,7 +18,7 @@ func (r *recovery) fenceIncarnation(ctx context.Context, incarnation uint64, rea
 	if r.monitor.HasSurrendered(incarnation) {
 		reason = "it has stopped and surrendered its lease, or its process has died"
 	}
-	if err := r.store.FenceIncarnation(ctx, incarnation); err != nil {
+	if err := r.store.FenceServer(ctx, server.Id, incarnation); err != nil {
 		return err
 	}
 	r.counters.FenceCount.Add(1)

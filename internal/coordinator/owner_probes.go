@@ -43,15 +43,15 @@ func newOwnerProbes(tasks *taskGroup, caller *serverCaller) *ownerProbes {
 	return &ownerProbes{tasks: tasks, caller: caller, probes: map[uint64]*ownerProbe{}}
 }
 
-// startProbes calls the owners of planned without a recent reply, and the earlier ones that have not replied.
-func (p *ownerProbes) startProbes(planned []metastore.Region) {
+// startProbes calls the owners without a recent reply, and the earlier ones that have not replied.
+func (p *ownerProbes) startProbes(owners map[uint64]bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, region := range planned {
-		if p.probes[region.Route.Incarnation] == nil {
-			p.probes[region.Route.Incarnation] = &ownerProbe{}
+	for incarnation := range owners {
+		if p.probes[incarnation] == nil {
+			p.probes[incarnation] = &ownerProbe{}
 		}
-		if probe := p.probes[region.Route.Incarnation]; probe.waitStart.IsZero() && time.Since(probe.replyTime) >= ownerReplyTimeout/2 {
+		if probe := p.probes[incarnation]; probe.waitStart.IsZero() && time.Since(probe.replyTime) >= ownerReplyTimeout/2 {
 			probe.waitStart = time.Now()
 		}
 	}

@@ -65,7 +65,11 @@ func (r *reassignment) planRegions(ctx context.Context) {
 	r.updatePlan()
 	unconfirmed := r.findUnconfirmedRegions(ctx)
 	r.plan.OldRegions, r.plan.NewRegions = r.selectPlanned(func(_, region metastore.Region) bool { return !unconfirmed[region.Route.RegionId] })
-	r.probes.startProbes(r.plan.NewRegions)
+	owners := map[uint64]bool{}
+	for _, region := range r.plan.NewRegions {
+		owners[region.Route.Incarnation] = true
+	}
+	r.probes.startProbes(owners)
 }
 
 func (r *reassignment) selectPlanned(isSelected func(old, region metastore.Region) bool) (oldRegions, newRegions []metastore.Region) {

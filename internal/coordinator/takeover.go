@@ -21,6 +21,9 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 	planned := make(chan struct{})
 	go func() {
 		defer close(planned)
+		if mayActivate { // Their replies then arrive during the fence.
+			r.probes.startProbes(queryCluster(r.recovery.tracker, func(c clusterView) map[uint64]bool { return c.findLivePeers(r.incarnation) }))
+		}
 		if mayActivate && isNeeded() {
 			r.planRegions(ctx)
 			// An activation cannot change a manifest.
@@ -47,6 +50,19 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 		r.plan, r.progress.addedLoads, r.probes = planning.RecoveryPlan{}, nil, newOwnerProbes(r.recovery.tasks, r.recovery.caller)
 		r.setBlocker(r.convertLogError(ctx, err))
 	}
+}
+
+// findLivePeers returns the other live incarnations in the replica sets of the regions of owner.
+func (c clusterView) findLivePeers(owner uint64) map[uint64]bool {
+	peers := map[uint64]bool{}
+	for regionID := range c.regionsByOwner[owner] {
+		for _, serverID := range c.Regions[regionID].Manifest.GetReplicaServerIds() {
+			if server := c.Servers[serverID]; server.GetLive() && server.Incarnation != owner {
+				peers[server.Incarnation] = true
+			}
+		}
+	}
+	return peers
 }
 
 // commitTakeover is a wal.FinalCommitter. The seals behind finalLog have ended the replicas' grants,

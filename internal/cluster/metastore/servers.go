@@ -218,9 +218,14 @@ func (s *Store) FenceIncarnation(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	key := FormatKey(serverPrefix, incarnation.ServerId)
+	return s.FenceServer(ctx, incarnation.ServerId, id)
+}
+
+// FenceServer is FenceIncarnation for a caller that knows the server of incarnation, which saves a read.
+func (s *Store) FenceServer(ctx context.Context, serverID, incarnation uint64) error {
+	key := FormatKey(serverPrefix, serverID)
 	return changeRecord(ctx, s.kv, key, func(server *pb.Server, _ int64) (*Txn, error) {
-		if !server.Live || server.Incarnation != id {
+		if !server.Live || server.Incarnation != incarnation {
 			return nil, nil
 		}
 		server.Live = false
