@@ -21,6 +21,8 @@ const (
 	// Three logs of smallLogBytes fit a disk's reserve. largeLogBytes bounds a replay without
 	// standbys, and the journal that a server reads at its start.
 	smallLogBytes, largeLogBytes = 256 << 20, 2 << 30
+	// A processor replays logBytesPerProcessor of small rows in about 5 s, and a restart may take 30 s.
+	logBytesPerProcessor = 128 << 20
 	// Each region flushes once per cap. Flushes above logBytesPerRegion would save few commits, and prolong a replay.
 	logBytesPerRegion = 1 << 20
 	// A disk holds about three logs, in a journal of up to twice their size. On a small disk
@@ -32,8 +34,9 @@ const (
 )
 
 // setLogLimits fills in the sizes of the log that config lacks.
-func (config *Config) setLogLimits() {
-	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, uint64(min(max(config.EngineBytes*logMemoryPercent/100, smallLogBytes), largeLogBytes)))
+func (config *Config) setLogLimits(processorCount int) {
+	machineBytes := min(config.EngineBytes*logMemoryPercent/100, int64(processorCount)*logBytesPerProcessor)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, uint64(min(max(machineBytes, smallLogBytes), largeLogBytes)))
 	// An error leaves the defaults: a server with a failing disk must start.
 	space, _ := config.FS.GetSpace(config.getJournalDirectory())
 	if limitBytes := uint64(max(space.CapacityBytes/logCapacityDivisor, minLogBytes)); space.CapacityBytes > 0 && limitBytes < config.MaxLogBytes {

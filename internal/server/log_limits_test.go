@@ -22,12 +22,13 @@ func (f fixedCapacityFS) GetSpace(string) (vfs.Space, error) {
 	return vfs.Space{CapacityBytes: f.capacityBytes}, nil
 }
 
-func TestLogCapFollowsMemoryAndDisk(t *testing.T) {
-	for _, test := range []struct{ engineMiB, diskMiB, expectedMiB int64 }{
-		{100, 1 << 20, 256}, {2000, 1 << 20, 800}, {64 << 10, 1 << 20, 2048}, {2000, 32 << 10, 512}, {2000, 640, 10},
+func TestLogCapFollowsMemoryDiskAndProcessors(t *testing.T) {
+	for _, test := range []struct{ engineMiB, diskMiB, processorCount, expectedMiB int64 }{
+		{100, 1 << 20, 32, 256}, {2000, 1 << 20, 32, 800}, {64 << 10, 1 << 20, 32, 2048}, {2000, 32 << 10, 32, 512}, {2000, 640, 32, 10},
+		{2000, 1 << 20, 1, 256}, {2000, 1 << 20, 4, 512},
 	} {
 		config := Config{EngineBytes: test.engineMiB << 20, FS: fixedCapacityFS{capacityBytes: test.diskMiB << 20}}
-		config.setLogLimits()
+		config.setLogLimits(int(test.processorCount))
 		require.EqualValues(t, test.expectedMiB<<20, config.MaxLogBytes, "%+v", test)
 	}
 }

@@ -50,9 +50,11 @@ func (l regionLoader) loadRegion(ctx context.Context, route *pb.Route, manifest 
 		s.promotionCount.Add(1)
 	} else {
 		outcome = err.Error()
+		finishReplay := l.logs.ExpectReplay(manifest)
 		l.replaySlots <- struct{}{}
 		loaded, err = s.engine.Open(ctx, route, manifest, l.logs)
 		<-l.replaySlots
+		finishReplay()
 	}
 	if err == nil && len(loaded.GetManifest().Logs) > 0 {
 		s.logger.Info("recovered region", "region", route.RegionId, "duration", time.Since(startTime), "standby", outcome)

@@ -80,7 +80,7 @@ func (s *Server) startComponents(ctx context.Context) error {
 	}
 	s.addCleanup(s.eraseIfRemoved)
 	s.loadStoredClusterID()
-	s.config.setLogLimits()
+	s.config.setLogLimits(processors.GetMaxCount())
 	if s.config.BypassPageCache {
 		if err := checkDirectIO(s.config.FS, s.config.DataDirectory); err != nil {
 			return err

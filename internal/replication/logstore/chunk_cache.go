@@ -56,9 +56,21 @@ func (c *chunk) selectRecords(filter *pb.RecordFilter) []byte {
 	}
 	selected := make([]byte, 0, totalBytes)
 	for _, offset := range offsets {
-		if record, _ := DecodeRecord(c.records[offset:]); record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence {
-			selected = append(selected, c.records[offset:][:record.GetSize()]...)
+		record, _ := DecodeRecord(c.records[offset:])
+		selected = append(selected, c.records[offset:][:record.GetSize()]...)
+	}
+	return FilterRecords(selected, filter)
+}
+
+// FilterRecords removes, in place, those of one region's whole records that filter does not select.
+func FilterRecords(records []byte, filter *pb.RecordFilter) []byte {
+	selected := records[:0]
+	for len(records) > 0 {
+		record, _ := DecodeRecord(records)
+		if record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence {
+			selected = append(selected, records[:record.GetSize()]...)
 		}
+		records = records[record.GetSize():]
 	}
 	return selected
 }

@@ -39,13 +39,17 @@ type Reader struct {
 	// chunks holds the ranges that are fetched once for all of regionCount regions.
 	chunks      *logstore.ChunkCache
 	regionCount int
+	group       *replayGroup
 	// knownStates holds, by incarnation, an assumed state, or what SkipPrefix has left of a log.
 	knownStates map[uint64]storedState
 }
 
 // NewReader returns a reader whose replays hold a slot of limiter while they apply records.
 func NewReader(environment Environment, limiter *processors.Limiter) *Reader {
-	return &Reader{environment: environment, limiter: limiter, stateReads: &singleflight.Group{}, chunks: logstore.NewChunkCache(sharedCacheBytes)}
+	return &Reader{
+		environment: environment, limiter: limiter, stateReads: &singleflight.Group{}, chunks: logstore.NewChunkCache(sharedCacheBytes),
+		group: &replayGroup{members: map[uint64]map[uint64]*groupMember{}},
+	}
 }
 
 // ShareReads returns a reader for regionCount concurrent replays. It fetches a short range once for all of them.
@@ -147,7 +151,7 @@ func (r *Reader) Replay(
 		for ; len(remaining) > 0 && len(prefetched) < prefetchSegmentCount; remaining = remaining[1:] {
 			segment, result := remaining[0], make(chan segmentRecords, 1)
 			prefetched = append(prefetched, result)
-			fetches.Go(func() { result <- r.fetchSegment(ctx, source.Incarnation, segment, filter) })
+			fetches.Go(func() { result <- r.fetchClosedSegment(ctx, source.Incarnation, segment, filter) })
 		}
 		fetched := <-prefetched[0]
 		r.limiter.Acquire()

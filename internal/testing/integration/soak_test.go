@@ -98,7 +98,9 @@ func TestSoakThroughWindows(t *testing.T) {
 		require.LessOrEqual(t, slices.Min(values[len(values)-third:]), maxGrowth*slices.Max(values[:third]), name)
 	}
 	liveMiB := float64(soakLiveStepCount*soakMeterCount*soakColumnCount*soakValueBytes) / (1 << 20)
-	require.Less(t, slices.Max(samples["copy_mib"]), 2*liveMiB)
+	require.Less(t, slices.Max(samples["listed_mib"]), 1.6*liveMiB)
+	// A replaced file stays for up to 15 s, which the test does not shorten. That is two windows, each written several times.
+	require.Less(t, slices.Max(samples["copy_mib"]), 3*liveMiB)
 }
 
 type soak struct {

@@ -29,6 +29,16 @@ var windowMutants = []mutant{
 		"storage/region", "ImportedHistoryHasWindows",
 	},
 	{
+		"replay: a failed read of a group is repeated by each of its regions",
+		"replication/wal/replay_group.go", "if !isRead {", "if !isRead && false {",
+		"replication/wal", "WaitingReplaysShareOneRead",
+	},
+	{
+		"replay: a region of a group gets only the records of its epoch and after its flush",
+		"replication/wal/replay_group.go", "logstore.FilterRecords(records, filter)", "records",
+		"replication/wal", "WaitingReplaysShareOneRead",
+	},
+	{
 		"windows: overwritten windows are merged",
 		"storage/compaction/windows.go", "return overlapBytes > 0 &&", "return false &&",
 		"storage/region", "OverwrittenWindowsAreMerged",
