@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -21,6 +22,8 @@ type locationCache struct {
 	servers      map[uint64]cachedServer
 	// serversVersion is a catalog version all of whose changes are in servers.
 	serversVersion int64
+	// clusterVersion is the highest of any update.
+	clusterVersion clusterversion.Version
 	// replaced is closed when the client has a newer state.
 	replaced chan struct{}
 }
@@ -121,6 +124,7 @@ func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompl
 // updateServers applies the servers of update. If that list is complete and no
 // delta, the servers that it lacks have left the cluster.
 func (c *locationCache) updateServers(update *pb.RouteUpdate, isComplete bool, pool *rpc.Pool) {
+	c.clusterVersion = max(c.clusterVersion, clusterversion.Version(update.ClusterVersion))
 	servers := maps.Clone(c.servers)
 	for _, server := range update.Servers {
 		if servers[server.Id].version <= update.Version {

@@ -94,7 +94,7 @@ func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, e
 	if !entry.isDone {
 		s.bufferedBytes += s.table.sendBatch(ctx, rpc.MethodMultiScan, s.entries[index:], maxMultiScanBytes-s.bufferedBytes,
 			func(payload []byte, offset int, target clientrpc.Target) []byte {
-				s.request.Range, s.request.Target = row.Range(s.ranges[index+offset]), target
+				s.request.Range, s.request.Target, s.request.AcceptsSeries = row.Range(s.ranges[index+offset]), target, s.table.acceptsSeries()
 				return s.request.Append(payload)
 			})
 	}

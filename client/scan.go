@@ -10,6 +10,8 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -28,6 +30,7 @@ type pageBuffer struct {
 	Buffer
 	unpacker row.Unpacker
 	codec    row.PageCodec
+	series   columnar.SeriesDecoder
 }
 
 // pageBuffers is shared by all clients, so that an idle one holds no page.
@@ -156,7 +159,7 @@ func (p *scanPage) yieldRows(table *Table, yield func(Row, error) bool) bool {
 	buffer, admitRow, err := p.buffer, table.admitRow, p.err
 	remainingCount := min(p.maxRowCount, p.trailer.RowCount)
 	buffer.unpacker.Reset()
-	for reader.Reset(p.rows); err == nil && p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
+	for reader.ResetWithSeries(p.rows, &buffer.series); err == nil && p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
 		if admitRow != nil {
 			buffer.cells, err = admitRow.reserveCells(&reader.Row, buffer.cells)
 			if err != nil {
@@ -272,6 +275,11 @@ func (c *scanCursor) newRequest(keys Range, pageBytes int) clientrpc.ScanRequest
 	return request
 }
 
+// acceptsSeries reports whether every server knows clientrpc.ScanRequest.AcceptsSeries.
+func (t *Table) acceptsSeries() bool {
+	return t.client.router.cache.Load().clusterVersion >= clusterversion.V4
+}
+
 func (t *Table) requestPage(ctx context.Context, request clientrpc.ScanRequest) scanPage {
 	page := scanPage{buffer: pageBuffers.Get().(*pageBuffer)}
 	if err := request.Validate(); err != nil {
@@ -281,7 +289,7 @@ func (t *Table) requestPage(ctx context.Context, request clientrpc.ScanRequest) 
 	var destination route
 	page.buffer.reply, destination, page.err = t.sendRouted(ctx, rpc.MethodCompactScan, request.Target, nil, page.buffer.reply,
 		func(payload []byte, target clientrpc.Target) []byte {
-			request.Target = target
+			request.Target, request.AcceptsSeries = target, t.acceptsSeries()
 			return request.Append(payload)
 		})
 	page.target = destination.target
