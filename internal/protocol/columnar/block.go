@@ -1,7 +1,6 @@
 package columnar
 
 import (
-	"runtime"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -151,15 +150,6 @@ func IsPlainState(state int64) bool { return state&(StateOpaque|StateEmpty) == 0
 
 // HasUniformState reports whether all rows are known to have the same state.
 func (b *Block) HasUniformState() bool { return b.states.isConstant() }
-
-// touchRow starts the loads for the row at index together. The decoding of each vector would wait for its own.
-func (b *Block) touchRow(index int) {
-	sum := b.timestamps.touchElement(b.data, index)
-	for position := range b.Columns {
-		sum += b.Columns[position].numbers.touchElement(b.data, index)
-	}
-	runtime.KeepAlive(sum)
-}
 
 func (b *Block) decodeVector(source *vector, start int, output []int64) {
 	if source.flags&hasTickSlope == 0 || len(output) == 0 {

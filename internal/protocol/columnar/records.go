@@ -37,7 +37,6 @@ type decodedColumn struct {
 
 // Reset decodes the columns in columnSet of the rows [start, end). It is valid until the block's next Reset.
 func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
-	block.touchRow(start)
 	columnSet &= 1<<len(block.Columns) - 1
 	count, columnCount := end-start, bits.OnesCount64(columnSet)
 	d.block, d.start, d.denseSet, d.columns = block, start, 0, resizeSlice(d.columns, columnCount)

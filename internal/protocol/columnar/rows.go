@@ -74,7 +74,6 @@ func (b *Block) getOpaqueRow(index int) (layout, tombstones, data []byte) {
 
 // DecodeDelta sets delta to the row at index. Its bytes are appended to buffer, which is returned.
 func (b *Block) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
-	b.touchRow(index)
 	keyStart := len(buffer)
 	buffer = b.AppendKey(buffer, index)
 	dataStart, state, tick := len(buffer), b.GetState(index), b.getTick(index)

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -12,8 +11,7 @@ const (
 	// paddingBytes end an encoding, so that an 8-byte load may start anywhere in the payload.
 	paddingBytes = 8
 	// maxEncodedBytes keeps offsets within 32 bits.
-	maxEncodedBytes  = 1 << 30
-	usualHeaderBytes = 256
+	maxEncodedBytes = 1 << 30
 )
 
 // sectionWriter keeps all headers before all payloads, so that the payload loads for one
@@ -47,7 +45,6 @@ type sectionReader struct {
 
 func (r *sectionReader) resetInput(data []byte) {
 	r.data = data
-	bytesutil.TouchCacheLines(data[:min(len(data), usualHeaderBytes)])
 	headerBytes := r.readCount(0, min(len(data), maxEncodedBytes))
 	r.headerEnd, r.payloadOffset = r.headerOffset+headerBytes, r.headerOffset+headerBytes
 	r.require(len(data) <= maxEncodedBytes)

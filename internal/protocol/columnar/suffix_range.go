@@ -27,6 +27,26 @@ func (r SuffixRange) IsDisjoint(other SuffixRange) bool {
 	return r.Format != NoSuffix && r.Format == other.Format && (r.Highest < other.Lowest || r.Lowest > other.Highest)
 }
 
+// KeySuffix remembers the number of one key in the last format that was tested. The zero KeySuffix has none.
+type KeySuffix struct {
+	format  SuffixFormat
+	isValid bool
+	number  uint64
+}
+
+// ExcludesKey reports whether r's set lacks key. suffix must be zero, or from earlier calls for that key.
+func (r *SuffixRange) ExcludesKey(key []byte, suffix *KeySuffix) bool {
+	if suffix.format != r.Format {
+		suffix.number, suffix.isValid = r.Format.parseKey(key)
+		suffix.format, suffix.isValid = r.Format, suffix.isValid && r.Format != NoSuffix
+	}
+	return suffix.isValid && suffix.number-r.Lowest > r.Highest-r.Lowest
+}
+
+func (f SuffixFormat) parseKey(key []byte) (number uint64, isValid bool) {
+	return f.parseSuffix(key[max(len(key)-f.GetLength(), 0):])
+}
+
 // Append appends nothing for NoSuffix.
 func (r SuffixRange) Append(buffer []byte) []byte {
 	if r.Format == NoSuffix {
@@ -58,7 +78,7 @@ func (b *SuffixRangeBuilder) AddKey(key []byte) {
 	if b.bounds.Format == NoSuffix {
 		format, number := findSuffix(key)
 		b.bounds, b.isUnknown = SuffixRange{format, number, number}, format == binarySuffix
-	} else if number, isValid := b.bounds.Format.parseSuffix(key[max(len(key)-b.bounds.Format.GetLength(), 0):]); isValid {
+	} else if number, isValid := b.bounds.Format.parseKey(key); isValid {
 		b.bounds.Lowest, b.bounds.Highest = min(b.bounds.Lowest, number), max(b.bounds.Highest, number)
 	}
 }

@@ -87,11 +87,6 @@ func loadBits(data []byte, offset uint32, index int, width uint8) uint64 {
 	return binary.LittleEndian.Uint64(data[uint(offset)+bit>>3:]) >> (bit & 7) & (1<<width - 1)
 }
 
-// touchElement loads the low bits of an element, and the patches. The offsets of absent parts are 0.
-func (p *packedVector) touchElement(data []byte, index int) byte {
-	return data[int(p.lowOffset)+index*int(p.width)>>3] + data[p.markOffset] + data[p.highOffset]
-}
-
 func applySlope(slope, x uint64) uint64 { return uint64(int64(slope*x) >> slopeFractionBits) }
 
 func (p *packedVector) getPatchIndex(data []byte, patch int) int {

@@ -3,6 +3,8 @@ package blockcache
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 )
 
 // Key identifies a block by its file, in two words, and its offset. A key must
@@ -107,20 +109,8 @@ func (c *Cache) Probe(key Key, priority Priority) []byte {
 	return block
 }
 
-// PrefetchCount is the most keys that one Prefetch takes.
-const PrefetchCount = 8
-
-// Prefetch loads the table entries of keys into the processor's cache. These loads
-// overlap, whereas each Get would wait for its own.
-func (c *Cache) Prefetch(keys []Key) {
-	var buckets [PrefetchCount]*bucket
-	for index, key := range keys {
-		buckets[index] = c.getShard(key).getBucket(key.computeHash())
-	}
-	for _, slots := range buckets[:len(keys)] {
-		slots[0].Load()
-	}
-}
+// Prefetch starts to load the table entry of key into the processor's cache.
+func (c *Cache) Prefetch(key Key) { prefetch.LoadObject(c.getShard(key).getBucket(key.computeHash())) }
 
 // AdmitBlock reports whether a missed block is worth a Put with priority: that is High, or Low
 // and evicts nothing of equal value, or the same block was missed recently. Every Put costs

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 )
 
 // MaxBlockBytes is the size of the largest block that is cached.
@@ -15,6 +17,8 @@ const (
 	// An entry is a Key, a 64-bit length and the block, padded to entryAlignment.
 	entryHeaderBytes = 32
 	entryAlignment   = 16
+	// usualHeaderBytes of an entry have what the reader of a block needs first.
+	usualHeaderBytes = 320
 
 	// The table has one slot per bytesPerSlot of capacity, in buckets of one
 	// processor cache line. A full bucket loses a block early.
@@ -49,18 +53,22 @@ type bucket [slotsPerBucket]atomic.Uint64
 // segment holds entries back to back. Readers touch only the entries that a slot
 // has published.
 type segment struct {
-	// data is a slice because the nil check of an array pointer reads its first
-	// byte, which is a cache miss.
-	data []byte
-	// generation tells a stale slot from one for this user of the index.
+	data       []byte
 	generation uint16
 	index      int
 	usedBytes  int
 }
 
+// publishedSegment is what readers know of the segment with one index. generation changes before data does, and tells
+// a stale slot from one for this user of the index.
+type publishedSegment struct {
+	data       atomic.Pointer[[segmentBytes]byte]
+	generation atomic.Uint32
+}
+
 type shard struct {
 	buckets  []bucket
-	segments []atomic.Pointer[segment]
+	segments []publishedSegment
 	// misses is a direct-mapped table of hash tags.
 	misses []atomic.Uint32
 	// The padding keeps the writers' fields off the cache line that Get reads.
@@ -73,9 +81,9 @@ type shard struct {
 	// referenced bit.
 	mutex sync.Mutex
 	// queues are ordered oldest first; the last segment receives new blocks.
-	queues      [priorityCount][]*segment
-	freeIndexes []int
-	generations []uint16
+	queues         [priorityCount][]*segment
+	freeIndexes    []int
+	usedIndexCount int
 }
 
 func (s *shard) initializeSlots(capacityBytes int64) {
@@ -83,7 +91,7 @@ func (s *shard) initializeSlots(capacityBytes int64) {
 	s.misses = make([]atomic.Uint32, max(capacityBytes/bytesPerMiss, 64))
 	// Each queue's newest segment, and those of one eviction, may exceed the limit.
 	indexCount := min(capacityBytes/segmentBytes+8, indexMask+1)
-	s.segments = make([]atomic.Pointer[segment], indexCount)
+	s.segments = make([]publishedSegment, indexCount)
 }
 
 func (s *shard) getBucket(hash uint64) *bucket {
@@ -117,11 +125,14 @@ func (s *shard) findBlock(key *Key, hash uint64) (*atomic.Uint64, []byte) {
 		if value>>tagShift != tag {
 			continue
 		}
-		owner := s.segments[value>>indexShift&indexMask].Load()
-		if owner == nil || owner.generation != uint16(value>>generationShift) {
+		owner := &s.segments[value>>indexShift&indexMask]
+		data := owner.data.Load()
+		if data == nil || uint16(owner.generation.Load()) != uint16(value>>generationShift) {
 			continue
 		}
-		if storedKey, block := decodeEntry(owner.data[(value>>offsetShift&offsetMask)*entryAlignment:]); storedKey == *key {
+		entry := data[(value>>offsetShift&offsetMask)*entryAlignment:]
+		prefetch.GetSliceSpan(entry[:min(len(entry), usualHeaderBytes)]).Load()
+		if storedKey, block := decodeEntry(entry); storedKey == *key {
 			return &slots[index], block
 		}
 	}
@@ -183,15 +194,14 @@ func (s *segment) getLocation(offset int) uint64 {
 }
 
 func (s *shard) allocateSegment() *segment {
-	index := len(s.generations)
+	index := s.usedIndexCount
 	if len(s.freeIndexes) > 0 {
 		index, s.freeIndexes = s.freeIndexes[0], s.freeIndexes[1:]
 	} else {
-		s.generations = append(s.generations, 0)
+		s.usedIndexCount++
 	}
-	s.generations[index]++
-	created := &segment{data: make([]byte, segmentBytes), generation: s.generations[index], index: index}
-	s.segments[index].Store(created)
+	created := &segment{data: make([]byte, segmentBytes), generation: uint16(s.segments[index].generation.Add(1)), index: index}
+	s.segments[index].data.Store((*[segmentBytes]byte)(created.data))
 	s.segmentCount.Add(1)
 	return created
 }
@@ -257,7 +267,7 @@ func (s *shard) dropSegment(victim *segment, priority Priority, mayReinsert bool
 		}
 		offset += getEntrySize(block)
 	}
-	s.segments[victim.index].Store(nil)
+	s.segments[victim.index].data.Store(nil)
 	s.freeIndexes = append(s.freeIndexes, victim.index)
 	s.segmentCount.Add(-1)
 }

@@ -40,9 +40,6 @@ func (s *Snapshot) MayContain(request *merge.Request) (bool, error) {
 	return s.findNode(request) != nil, nil
 }
 
-// GetResidentFilter implements merge.Source.
-func (s *Snapshot) GetResidentFilter() merge.Filter { return nil }
-
 // GetScanProperties implements merge.Source.
 func (s *Snapshot) GetScanProperties(_ *merge.Request, properties *merge.ScanProperties) error {
 	properties.RangeTombstones, properties.HasNoRows = s.rangeTombstones.getRanges(), s.table.rows.root.Load() == nil

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 // words and sets two bits in each. Sixteen bits per key give about 0.13% false
 // positives, so a get over 32 files wastes a block read 4% of the time.
 type Filter []byte
+
+// FilterLine is the part of a Filter that one key uses. The zero FilterLine matches no key.
+type FilterLine [FilterLineBytes]byte
 
 // HashKey returns the hash that filters use. Files depend on its value.
 func HashKey(key []byte) uint64 { return xxh3.Hash(key) }
@@ -38,7 +43,7 @@ func (m *filterMask) resetHash(hash uint64) {
 }
 
 // getMissingBits returns zero if line has every bit of the mask.
-func (m *filterMask) getMissingBits(line *[FilterLineBytes]byte) uint64 {
+func (m *filterMask) getMissingBits(line *FilterLine) uint64 {
 	return m[0]&^binary.LittleEndian.Uint64(line[0:]) | m[1]&^binary.LittleEndian.Uint64(line[8:]) |
 		m[2]&^binary.LittleEndian.Uint64(line[16:]) | m[3]&^binary.LittleEndian.Uint64(line[24:])
 }
@@ -51,27 +56,28 @@ func (f Filter) AddHashes(hashes []uint64) {
 	var mask filterMask
 	for _, hash := range hashes {
 		mask.resetHash(hash)
-		line := f.getLine(hash)
+		line := f.GetLine(hash)
 		for word, bits := range mask {
 			binary.LittleEndian.PutUint64(line[8*word:], binary.LittleEndian.Uint64(line[8*word:])|bits)
 		}
 	}
 }
 
-func (f Filter) getLine(hash uint64) *[FilterLineBytes]byte {
-	return (*[FilterLineBytes]byte)(f[GetFilterLineOffset(hash, uint64(len(f))):])
+// GetLine returns the line for hash.
+func (f Filter) GetLine(hash uint64) *FilterLine {
+	return (*FilterLine)(f[GetFilterLineOffset(hash, uint64(len(f))):])
 }
 
 // SetKey prepares the request for Get and MayContain, hashing key once for every
 // source.
 func (r *Request) SetKey(key []byte) {
-	r.Key, r.KeyHash, r.lentCount = key, HashKey(key), 0
+	r.Key, r.KeyHash, r.lentCount, r.KeySuffix = key, HashKey(key), 0, columnar.KeySuffix{}
 	r.filterMask.resetHash(r.KeyHash)
 }
 
 // MatchesFilterLine returns false only if the filter that line is from lacks Key.
 func (r *Request) MatchesFilterLine(line []byte) bool {
-	return r.filterMask.getMissingBits((*[FilterLineBytes]byte)(line)) == 0
+	return r.filterMask.getMissingBits((*FilterLine)(line)) == 0
 }
 
 // probeBatchSize is about the number of memory accesses that a core overlaps.
@@ -81,10 +87,10 @@ const probeBatchSize = 16
 // filter of sources[i] excludes the key. The lines are located first and then
 // read in a loop without branches on their contents, so the cache misses overlap.
 func (r *Request) probeFilters(sources []Source, missingBits *[probeBatchSize]uint64) {
-	var lines [probeBatchSize]*[FilterLineBytes]byte
+	var lines [probeBatchSize]*FilterLine
 	for index, source := range sources {
-		if filter := source.GetResidentFilter(); len(filter) > 0 {
-			lines[index] = filter.getLine(r.KeyHash)
+		if file, isFile := source.(FileSource); isFile {
+			lines[index] = file.LocateFilterLine(r)
 		}
 	}
 	for index, line := range lines[:len(sources)] {

@@ -55,8 +55,6 @@ func (g *group) MayContain(request *Request) (bool, error) {
 	return false, nil
 }
 
-func (g *group) GetResidentFilter() Filter { return nil }
-
 func (g *group) GetScanProperties(request *Request, properties *ScanProperties) error {
 	var tombstones [][]row.Range
 	properties.Timestamps = TimestampBounds{Min: math.MaxInt64}

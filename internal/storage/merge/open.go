@@ -29,6 +29,9 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 	}
 	m.cursors, m.tombstoneSets, m.opening, m.suppliers = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0], m.opening[:0], m.suppliers[:0]
 	for index, source := range sources {
+		if index%probeBatchSize == 0 {
+			prefetchSources(sources[index:min(index+probeBatchSize, len(sources))])
+		}
 		if err := m.addCursor(index, source); err != nil {
 			return err
 		}
@@ -60,6 +63,20 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 	}
 	m.updateNextBoundary(m.winner.getKey())
 	return nil
+}
+
+func prefetchSources(sources []Source) {
+	var files [probeBatchSize]FileSource
+	for index, source := range sources {
+		if files[index], _ = source.(FileSource); files[index] != nil {
+			files[index].PrefetchFields()
+		}
+	}
+	for _, file := range files[:len(sources)] {
+		if file != nil {
+			file.PrefetchKeys()
+		}
+	}
 }
 
 // addCursor adds the range tombstones of source and, if it may have rows in the

@@ -34,6 +34,8 @@ type Request struct {
 	Key        []byte
 	KeyHash    uint64
 	filterMask filterMask
+	// KeySuffix is for the sources' calls of SuffixRange.ExcludesKey.
+	KeySuffix columnar.KeySuffix
 	// RefusesWideRow permits Get to return ErrWideRow.
 	RefusesWideRow bool
 	// BypassesIndexCache keeps Get from caching the index and the filter that it reads.
@@ -100,13 +102,20 @@ type Source interface {
 	Get(request *Request, deltas []row.Delta) ([]row.Delta, error)
 	// MayContain returns false only if the source has no delta for request.Key.
 	MayContain(request *Request) (bool, error)
-	// GetResidentFilter returns nil, or a filter of every key for which Get appends
-	// a delta. It performs no I/O.
-	GetResidentFilter() Filter
 	PropertiesProvider
 	// NewIterator returns an unpositioned iterator in the request's direction.
 	// The request stays valid until the iterator is closed.
 	NewIterator(request *Request) Iterator
+}
+
+// FileSource is a Source whose memory is mostly not in the processor's cache. A read calls each method for
+// several sources in a row, so that their cache misses overlap. None performs I/O.
+type FileSource interface {
+	// LocateFilterLine returns nil, or a line that does not match request.Key if Get would append no delta.
+	LocateFilterLine(request *Request) *FilterLine
+	// PrefetchFields and then PrefetchKeys precede GetScanProperties.
+	PrefetchFields()
+	PrefetchKeys()
 }
 
 // PropertiesProvider describes one source, or several together.

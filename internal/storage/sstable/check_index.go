@@ -110,7 +110,7 @@ func (c *indexChecker) loadKey(index int, timestamps *timestampBounds) {
 // isKeyListed reports whether c.key, which has index in its block, ascends and passes every filter.
 func (c *indexChecker) isKeyListed(index int) bool {
 	file, request := c.file, &c.request
-	if bytes.Compare(c.key, c.lastKey) <= 0 || !file.suffixes.mayContainKey(c.key) {
+	if bytes.Compare(c.key, c.lastKey) <= 0 || !file.suffixes.mayContainKey(c.key) || file.suffixRange.ExcludesKey(c.key, new(columnar.KeySuffix)) {
 		return false
 	}
 	if c.blocks.hasRuns() {

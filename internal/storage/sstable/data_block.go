@@ -3,6 +3,7 @@ package sstable
 import (
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
@@ -34,6 +35,7 @@ func (b *dataBlock) findLowerBound(key []byte) int {
 		position, _ := b.columns.Search(key)
 		return position
 	}
+	prefetch.GetSliceSpan(b.rows.Payload).Load() // Each step of the search would wait for a cache miss.
 	return b.rows.findLowerBound(key)
 }
 
@@ -75,6 +77,7 @@ func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location ha
 	}
 	key := r.getCacheKey(location)
 	if !blocks.isColumnar() {
+		r.cache.Prefetch(r.getStoredKey(location))
 		if payload := r.cache.Probe(key, getPriority(access)); payload != nil {
 			view.isColumnar = false
 			view.rows.resetPayload(payload)
@@ -85,6 +88,8 @@ func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location ha
 	if stored == nil {
 		return false, nil
 	}
+	// One row has a few bytes in each vector, and their offsets are known only after the header is parsed.
+	prefetch.GetSliceSpan(stored).Load()
 	err = r.openStoredBlock(view, stored, location, lender)
 	if err == nil && !view.isColumnar && r.cache.AdmitBlock(key, blockcache.Derived) {
 		r.cache.Put(key, view.rows.Payload, blockcache.Derived)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -62,14 +63,18 @@ type Properties struct {
 
 // metadata is the part of a file that stays in memory.
 type metadata struct {
+	// The fields up to filter decide most gets, and share a cache line.
+	hasRangeTombstones bool
+	suffixRange        columnar.SuffixRange
 	// filter is the Bloom filter of a small file. A large one of version 1 or 2 has
 	// filterBytes in bloomPartitions, from filterOffset on.
-	filter          merge.Filter
-	rangeTombstones []row.Range
-	filterBytes     uint64
-	filterOffset    uint64
-	suffixes        suffixSummary
-	suffixRange     columnar.SuffixRange
+	filter merge.Filter
+	// keySpan has the bytes of FirstKey, LastKey and suffixes, indexSpan also the start of topIndex, and groupSpan that of partitions.
+	keySpan, indexSpan, groupSpan prefetch.Span
+	rangeTombstones               []row.Range
+	filterBytes                   uint64
+	filterOffset                  uint64
+	suffixes                      suffixSummary
 	Properties
 	topIndex  index
 	sideBlock handle
@@ -78,6 +83,9 @@ type metadata struct {
 	isClipped                   bool
 	partitions, bloomPartitions pinnedBlocks
 }
+
+// A prefetch of maxPrefetchBytes takes about as long as one cache miss.
+const maxPrefetchBytes = 1 << 10
 
 func appendRanges(buffer []byte, ranges []row.Range) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(ranges)))
@@ -116,6 +124,10 @@ func (m *metadata) decodePayload(payload []byte) error {
 	m.sideBlock, m.FirstKey, m.LastKey = decodeHandle(decoder.ReadFixed(handleBytes)), decoder.ReadBytes(), decoder.ReadBytes()
 	m.suffixes.intervals, m.rangeTombstones = readRanges(&decoder), readRanges(&decoder)
 	topIndex := decoder.ReadBytes()
+	rest, _ := decoder.GetRest("metadata block")
+	indexEnd := len(payload) - len(rest)
+	m.keySpan = prefetch.GetSliceSpan(payload[:min(indexEnd-len(topIndex), maxPrefetchBytes)])
+	m.indexSpan = prefetch.GetSliceSpan(payload[:min(indexEnd, maxPrefetchBytes)])
 	m.filter = decoder.ReadBytes()
 	m.suffixRange.Decode(&decoder)
 	if err := decoder.Finish("metadata block"); err != nil {

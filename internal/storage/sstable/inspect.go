@@ -31,8 +31,8 @@ func (r *Reader) GetFormatVersion() (uint32, error) {
 
 // GetTimestampBound returns Properties.MaxTimestamp, or math.MaxInt64 if that would need I/O.
 func (r *Reader) GetTimestampBound() (timestamp int64, isExact bool) {
-	if file := r.metadata.Load(); file != nil {
-		return file.MaxTimestamp, true
+	if r.isLoaded.Load() {
+		return r.metadata.MaxTimestamp, true
 	}
 	return math.MaxInt64, false
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
@@ -315,12 +315,10 @@ func (i *iterator) enterBlock() (*row.Delta, error) {
 		return nil, err
 	}
 	if i.request.Access == merge.AccessScan {
-		i.prefetchLookups()
+		i.prefetchLookup()
 		// A merge has more streams than the hardware prefetcher follows.
 		if !i.block.isColumnar {
-			bytesutil.TouchCacheLines(i.batch.Payload)
-		} else if selection := i.request.Selection; selection.HasAllColumns() && !selection.KeysOnly {
-			bytesutil.TouchCacheLines(i.block.columns.GetEncoding())
+			prefetch.GetSliceSpan(i.batch.Payload).Load()
 		}
 	}
 	i.position = i.getFirstPosition(i.block.getCount())
@@ -336,20 +334,17 @@ func (i *iterator) isPartitionBeyondKeys() bool {
 	return len(keys.End) > 0 && i.partitionPosition > top.findLowerBound(keys.End)
 }
 
-// prefetchLookups prepares the cache's lookups of the next blocks, a group at a time.
-func (i *iterator) prefetchLookups() {
-	if i.blockPosition%blockcache.PrefetchCount != 0 {
+// prefetchLookup prepares the cache's lookup of the next block.
+func (i *iterator) prefetchLookup() {
+	position := i.blockPosition + i.step
+	if uint(position) >= uint(i.partition.count) {
 		return
 	}
-	keys := make([]blockcache.Key, 0, blockcache.PrefetchCount)
-	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(keys) < cap(keys); position += i.step {
-		if location := i.partition.getHandle(position); i.partition.isColumnar() {
-			keys = append(keys, i.reader.getStoredKey(location))
-		} else {
-			keys = append(keys, i.reader.getCacheKey(location))
-		}
+	if location := i.partition.getHandle(position); i.partition.isColumnar() {
+		i.reader.cache.Prefetch(i.reader.getStoredKey(location))
+	} else {
+		i.reader.cache.Prefetch(i.reader.getCacheKey(location))
 	}
-	i.reader.cache.Prefetch(keys)
 }
 
 func (i *iterator) loadPartition() error {

@@ -174,8 +174,8 @@ func (r *Reader) decodePayload(buffer *[]byte, stored []byte, location handle, v
 }
 
 func (r *Reader) getMetadata(mayBlock bool) (*metadata, error) {
-	if file := r.metadata.Load(); file != nil {
-		return file, nil
+	if r.isLoaded.Load() {
+		return &r.metadata, nil
 	}
 	return r.loadMetadata(mayBlock)
 }
@@ -203,12 +203,17 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
 	}
 	file.version = binary.LittleEndian.Uint32(footer[handleBytes:])
-	file.listPartitions()
-	if r.metadata.CompareAndSwap(nil, file) {
+	file.hasRangeTombstones = len(file.rangeTombstones) > 0
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
+	if !r.isLoaded.Load() {
+		r.metadata = *file
+		r.metadata.listPartitions()
+		r.isLoaded.Store(true)
 		r.reservedBytes.Store(int64(cap(payload)))
 		r.cache.Reserve(int64(cap(payload)))
 	}
-	return r.metadata.Load(), nil
+	return &r.metadata, nil
 }
 
 func validateFooter(footer []byte) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -18,24 +19,30 @@ type blockGroup struct {
 	offsets  [groupBlockCount + 1]uint32
 }
 
+// groupSlot holds its group once isPinned is set. The first to set isClaimed stores it.
+type groupSlot struct {
+	isClaimed, isPinned atomic.Bool
+	blockGroup
+}
+
 // pinnedBlocks are the partitions of a file. After Warm, the Reader holds them until it is
 // closed, as far as the cache grants the memory. The others are cached like data blocks.
 type pinnedBlocks struct {
 	count       int
-	groups      []atomic.Pointer[blockGroup]
+	groups      []groupSlot
 	locateBlock func(position int) handle
 	// preparePayload validates a payload and returns its form in memory.
 	preparePayload func(payload []byte) ([]byte, error)
 }
 
 func newPinnedBlocks(count int, locateBlock func(int) handle, preparePayload func([]byte) ([]byte, error)) pinnedBlocks {
-	return pinnedBlocks{count, make([]atomic.Pointer[blockGroup], (count+groupBlockCount-1)/groupBlockCount), locateBlock, preparePayload}
+	return pinnedBlocks{count, make([]groupSlot, (count+groupBlockCount-1)/groupBlockCount), locateBlock, preparePayload}
 }
 
 // getPayload returns an empty payload if the block at position is not pinned.
 func (p *pinnedBlocks) getPayload(position int) []byte {
-	group, index := p.groups[position/groupBlockCount].Load(), position%groupBlockCount
-	if group == nil {
+	group, index := &p.groups[position/groupBlockCount], position%groupBlockCount
+	if !group.isPinned.Load() {
 		return nil
 	}
 	return group.payloads[group.offsets[index]:group.offsets[index+1]]
@@ -48,6 +55,7 @@ func (m *metadata) listPartitions() {
 		preparePartition = convertIndexPartition
 	}
 	m.partitions = newPinnedBlocks(m.topIndex.count, m.topIndex.getHandle, preparePartition)
+	m.groupSpan = prefetch.GetSliceSpan(m.partitions.groups[:min(len(m.partitions.groups), 2)])
 	if len(m.filter) == 0 {
 		count := int((m.filterBytes + bloomPartitionBytes - 1) / bloomPartitionBytes)
 		m.bloomPartitions = newPinnedBlocks(count, m.locateBloomPartition, func(payload []byte) ([]byte, error) { return payload, nil })
@@ -58,6 +66,7 @@ func (m *metadata) listPartitions() {
 func (r *Reader) loadPartition(file *metadata, position int, access merge.Access, mayBlock bool, blocks *partition) error {
 	payload, err := r.loadPinnedBlock(&file.partitions, position, access, mayBlock)
 	if err == nil {
+		prefetch.GetSliceSpan(payload[:min(len(payload), maxPrefetchBytes)]).Load()
 		blocks.resetPayload(payload)
 	}
 	return err
@@ -120,7 +129,7 @@ func (r *Reader) pinBlocks(ctx context.Context, pinned *pinnedBlocks, start, end
 	var buffers loadBuffers
 	var scratch []byte
 	for index := start / groupBlockCount; index*groupBlockCount < end && ctx.Err() == nil; index++ {
-		if pinned.groups[index].Load() != nil {
+		if pinned.groups[index].isPinned.Load() {
 			continue
 		}
 		group := &blockGroup{payloads: scratch[:0]}
@@ -132,7 +141,9 @@ func (r *Reader) pinBlocks(ctx context.Context, pinned *pinnedBlocks, start, end
 		if isGranted := r.cache.Pin(sizeBytes); !isGranted {
 			break
 		}
-		if isStored := pinned.groups[index].CompareAndSwap(nil, group); isStored {
+		if slot := &pinned.groups[index]; slot.isClaimed.CompareAndSwap(false, true) {
+			slot.blockGroup = *group
+			slot.isPinned.Store(true)
 			r.pinnedBytes.Add(sizeBytes)
 		} else {
 			r.cache.Unpin(sizeBytes)

@@ -2,8 +2,11 @@ package sstable
 
 import (
 	"bytes"
+	"fmt"
+	"sync"
 	"sync/atomic"
 
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -14,7 +17,9 @@ import (
 // Reader is the part of a file within key bounds, as a merge.Source. It is safe
 // for concurrent use.
 type Reader struct {
-	metadata atomic.Pointer[metadata]
+	// metadata is valid once isLoaded is set. Behind a pointer, it would cost each read a cache miss for each file.
+	isLoaded atomic.Bool
+	metadata metadata
 	cache    *blockcache.Cache
 	// incarnation and number identify the file, so readers of one file share blocks.
 	incarnation, number        uint64
@@ -23,6 +28,7 @@ type Reader struct {
 	size                       uint64
 	reservedBytes, pinnedBytes atomic.Int64
 	isForeign                  bool
+	loadMutex                  sync.Mutex
 }
 
 // Open returns a reader that owns file. It performs no I/O.
@@ -45,12 +51,39 @@ func (r *Reader) Close() {
 	r.file.Close()
 }
 
-// GetResidentFilter implements merge.Source.
-func (r *Reader) GetResidentFilter() merge.Filter {
-	if file := r.metadata.Load(); file != nil && len(file.rangeTombstones) == 0 {
-		return file.filter
+// emptyFilterLine is never written.
+var emptyFilterLine merge.FilterLine
+
+// LocateFilterLine implements merge.FileSource.
+func (r *Reader) LocateFilterLine(request *merge.Request) *merge.FilterLine {
+	switch file := &r.metadata; {
+	case !r.isLoaded.Load() || file.hasRangeTombstones:
+	case file.suffixRange.ExcludesKey(request.Key, &request.KeySuffix):
+		return &emptyFilterLine
+	case len(file.filter) > 0:
+		return file.filter.GetLine(request.KeyHash)
+	default:
+		r.prefetchIndex()
 	}
 	return nil
+}
+
+// PrefetchFields implements merge.FileSource.
+func (r *Reader) PrefetchFields() { prefetch.LoadObject(r) }
+
+// PrefetchKeys implements merge.FileSource.
+func (r *Reader) PrefetchKeys() {
+	if r.isLoaded.Load() {
+		r.metadata.keySpan.Load()
+		prefetch.GetSliceSpan(r.metadata.suffixes.intervals).Load()
+	}
+}
+
+// prefetchIndex starts the loads that lead to a partition. The metadata must be loaded.
+func (r *Reader) prefetchIndex() {
+	r.PrefetchFields()
+	r.metadata.indexSpan.Load()
+	r.metadata.groupSpan.Load()
 }
 
 // MayContain implements merge.Source.
@@ -70,7 +103,7 @@ func (r *Reader) MayContain(request *merge.Request) (bool, error) {
 // probeFilter sets blocks if the file's filters are in its partitions. It does not search their runs.
 func (r *Reader) probeFilter(file *metadata, request *merge.Request, blocks *partition) (bool, error) {
 	switch key := request.Key; {
-	case file.isClipped && !r.bounds.Contains(key):
+	case file.suffixRange.ExcludesKey(key, &request.KeySuffix) || file.isClipped && !r.bounds.Contains(key):
 		return false, nil
 	case len(file.filter) > 0:
 		return request.MatchesFilterLine(file.filter[merge.GetFilterLineOffset(request.KeyHash, file.filterBytes):]), nil
@@ -89,10 +122,13 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 	if err != nil {
 		return deltas, err
 	}
+	if len(file.filter) > 0 { // LocateFilterLine has prefetched another file.
+		r.prefetchIndex()
+	}
 	var blocks partition
-	position, err := r.findKeyBlock(file, request, &blocks)
+	position, rowIndex, err := r.findKeyBlock(file, request, &blocks)
 	if position >= 0 {
-		deltas, err = r.appendStoredDeltas(&blocks, position, request, deltas)
+		deltas, err = r.appendStoredDeltas(&blocks, position, rowIndex, request, deltas)
 	}
 	if _, isCovered := merge.SearchRanges(file.rangeTombstones, request.Key); isCovered {
 		deltas = append(deltas, row.Delta{Row: row.Row{Key: request.Key}, Flags: row.Complete})
@@ -101,21 +137,26 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 }
 
 // findKeyBlock returns the position in blocks of the only block that can have request.Key, or -1.
-func (r *Reader) findKeyBlock(file *metadata, request *merge.Request, blocks *partition) (int, error) {
+// rowIndex is that of the key in the block, or -1 if blocks does not tell it.
+func (r *Reader) findKeyBlock(file *metadata, request *merge.Request, blocks *partition) (position, rowIndex int, err error) {
 	mayContain, err := r.probeFilter(file, request, blocks)
 	if mayContain && blocks.count == 0 {
 		err = r.findPartition(file, request.Key, request.GetIndexAccess(), request.MayBlock, blocks)
 	}
 	switch {
 	case !mayContain || blocks.count == 0:
-		return -1, err
+		return -1, -1, err
 	case !blocks.hasRuns():
-		return blocks.findBlock(request.Key), nil
+		return blocks.findBlock(request.Key), -1, nil
 	}
-	if position, isFound := blocks.searchRuns(request.Key); isFound {
-		return position, nil
+	rowIndex, isFound := blocks.findKeyIndex(request.Key)
+	if !isFound {
+		return -1, -1, nil
 	}
-	return -1, nil
+	if position = blocks.locateKeyIndex(rowIndex); position > 0 {
+		rowIndex -= blocks.getKeyEnd(position - 1)
+	}
+	return position, rowIndex, nil
 }
 
 // findPartition points blocks at the partition for key, unless key is above the last one.
@@ -137,7 +178,7 @@ func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, ma
 	return blocks.getHandle(blocks.findBlock(key)), nil
 }
 
-func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition int, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
+func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition, position int, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
 	view, hasView := request.Scratch.(*dataBlock)
 	if !hasView {
 		view = new(dataBlock)
@@ -146,13 +187,18 @@ func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition int, reques
 	if err := r.loadDataBlock(view, blocks, blockPosition, request); err != nil {
 		return deltas, err
 	}
-	position := view.findKey(request)
+	if position < 0 || position >= view.getCount() {
+		position = view.findKey(request)
+	}
 	if position < 0 {
 		return deltas, nil
 	}
 	deltas = append(deltas, row.Delta{})
 	last := len(deltas) - 1
 	view.decodeDelta(position, request, &deltas[last])
+	if !bytes.Equal(deltas[last].Key, request.Key) {
+		return deltas[:last], r.wrapError(fmt.Errorf("the index has key %.64q where its block has %.64q: %w", request.Key, deltas[last].Key, ErrCorrupt))
+	}
 	if deltas[last].Flags&row.Indirect != 0 {
 		if request.RefusesWideRow {
 			return deltas[:last], merge.ErrWideRow

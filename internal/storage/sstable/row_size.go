@@ -15,7 +15,7 @@ func (r *Reader) EstimateRowSize(key []byte, selection *row.Selection) (uint64, 
 	request := &merge.Request{Selection: selection, MayBlock: true, Access: merge.AccessScan}
 	request.SetKey(key)
 	var blocks partition
-	blockPosition, err := r.findKeyBlock(file, request, &blocks)
+	blockPosition, _, err := r.findKeyBlock(file, request, &blocks)
 	if blockPosition < 0 {
 		return 0, err
 	}

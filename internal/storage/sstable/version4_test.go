@@ -189,7 +189,7 @@ func TestRunsAnswerForAnAbsentKeyWithoutARead(t *testing.T) {
 	deltas, file := rowsets.Generate("absent-readings", 20_000), new(sstabletest.File)
 	writeDeltas(t, newVersionWriter(file, 4), deltas)
 	source, request := openWarmFile(t, file, blockcache.New(8<<20)), newRequest()
-	require.Zero(t, len(source.GetResidentFilter()))
+	require.Nil(t, source.LocateFilterLine(new(merge.Request)))
 	file.ReadCount = 0
 	absentCount := 0
 	for _, delta := range rowsets.Generate("live", 20_000) {
