@@ -6,6 +6,7 @@ const (
 	CountTolerance         = countTolerance
 	UtilizationTolerance   = utilizationTolerance
 	MaxCountMovesPerServer = maxCountMovesPerServer
+	SuccessorCheckPeriod   = successorCheckPeriod
 	HotMemory              = hotMemory
 )
 

@@ -117,12 +117,15 @@ func planPass(balancer *planning.Balancer, planner *planning.Planner, regions []
 	return balancer.PlanPass(planner, input)
 }
 
-// runBalancePasses applies moves until a pass plans none, and returns their count.
+// runBalancePasses applies moves until the passes of one period plan none, and returns their count.
 func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []planning.RatedRegion) (moveCount int) {
 	var balancer planning.Balancer
+	lastMovePass := 0
 	for passIndex := range 200 {
 		plan := planPass(&balancer, planningtest.MakePlanner(servers, regions), regions, 0, startTime.Add(time.Duration(passIndex)*planning.HotMemory))
-		if len(plan.Moves) == 0 {
+		if len(plan.Moves) > 0 {
+			lastMovePass = passIndex
+		} else if passIndex > lastMovePass+planning.SuccessorCheckPeriod {
 			return moveCount
 		}
 		stepCounts := map[uint64]int{}

@@ -116,6 +116,12 @@ func (b *balancePass) planSuccessorMoves() {
 		if owner.PendingStepCount > 0 || !b.spreadingServerIDs[owner.Id] && (owner.index+b.passCount)%successorCheckPeriod != 0 {
 			continue
 		}
+		// While a holder is absent, the other one of its regions is their successor.
+		if slices.ContainsFunc(owner.owned, func(region *Region) bool {
+			return slices.ContainsFunc(region.Manifest.ReplicaServerIds, func(serverID uint64) bool { return b.serversByID[serverID] == nil })
+		}) {
+			continue
+		}
 		limit, successors := crowdedLimit, b.getSuccessors(owner)
 		if b.spreadingServerIDs[owner.Id] {
 			limit = spreadLimit
@@ -145,7 +151,7 @@ func (b *balancePass) planSuccessorMove(owner *balanceServer, crowdedID uint64) 
 	var bestKeptCount int
 	for _, region := range owner.owned {
 		regionID, currentIDs := region.Route.RegionId, region.Manifest.ReplicaServerIds
-		if b.planner.selectSuccessor(regionID, owner.Server, currentIDs) != crowdedID || !b.isMovable(region) || slices.ContainsFunc(currentIDs, b.planner.IsUnreachable) {
+		if b.planner.selectSuccessor(regionID, owner.Server, currentIDs) != crowdedID || !b.isMovable(region) {
 			continue
 		}
 		for _, copyset := range owner.successors.copysets {
