@@ -35,6 +35,9 @@ type AggregateOptions struct {
 	Int64 bool
 	// KeyTimes is as in [ScanOptions].
 	KeyTimes TimeRange
+	// UsesSchema takes the time of GroupPeriod from the key of the table's [TableSchema], and checks
+	// that each key fits that. KeyTimes implies it.
+	UsesSchema bool
 }
 
 // Group is the aggregate of the rows whose keys have one prefix.
@@ -79,7 +82,7 @@ func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOpti
 			IsIntervalEnd: options.IntervalEnd,
 		},
 		selection: Selection{Columns: []Column{{Family: []byte(options.Family), Qualifier: []byte(options.Qualifier)}}, MaxVersions: 1},
-		keyTimes:  options.KeyTimes,
+		keyTimes:  options.KeyTimes, usesSchema: options.UsesSchema,
 	}
 	if options.Int64 {
 		job.query.Encoding = aggregate.EncodingInt64
@@ -101,10 +104,11 @@ func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOpti
 }
 
 type aggregation struct {
-	table     *Table
-	query     aggregate.Query
-	selection Selection
-	keyTimes  TimeRange
+	table      *Table
+	query      aggregate.Query
+	selection  Selection
+	keyTimes   TimeRange
+	usesSchema bool
 }
 
 func (a *aggregation) appendRequest(scan *clientrpc.ScanRequest, payload []byte) []byte {
@@ -113,7 +117,7 @@ func (a *aggregation) appendRequest(scan *clientrpc.ScanRequest, payload []byte)
 
 // prepareRead returns nil if no key has a time in keyTimes.
 func (a *aggregation) prepareRead(ctx context.Context) (*partitionedRead, error) {
-	if a.keyTimes.IsUnbounded() {
+	if a.keyTimes.IsUnbounded() && !a.usesSchema {
 		return &partitionedRead{table: a.table, selection: a.selection, method: rpc.MethodAggregate, appendRequest: a.appendRequest}, nil
 	}
 	query, err := a.table.selectKeyTimes(ctx, a.keyTimes)

@@ -23,8 +23,13 @@ type ExportOptions struct {
 	Format      Format
 	Compression Compression
 	Keys        client.Range
-	Selection   client.Selection
-	Progress    *Progress
+	// KeyTimes is that of client.ScanOptions.
+	KeyTimes  client.TimeRange
+	Selection client.Selection
+	// IsRaw ignores the table's schema, which otherwise gives CSV and Parquet a typed record for each row.
+	IsRaw         bool
+	Progress      *Progress
+	ReportWarning func(message string)
 }
 
 // Export writes rows to destination in key order.
@@ -36,7 +41,10 @@ func Export(ctx context.Context, table *client.Table, destination io.Writer, opt
 	if err != nil {
 		return err
 	}
-	e := exporter{ExportOptions: options, ctx: ctx, families: info.Families, scanner: tableScanner{table: table, selection: options.Selection}}
+	e := exporter{ExportOptions: options, ctx: ctx, families: info.Families, scanner: tableScanner{table: table, selection: options.Selection, keyTimes: options.KeyTimes}}
+	if e.typed, err = e.planTypedExport(info); err != nil {
+		return err
+	}
 	var compressor io.WriteCloser
 	switch options.Compression {
 	case CompressionZstd:
@@ -60,6 +68,10 @@ func Export(ctx context.Context, table *client.Table, destination io.Writer, opt
 
 func (e *exporter) exportRows(output io.Writer) error {
 	switch {
+	case e.typed != nil && e.Format == FormatParquet:
+		return e.exportTypedParquet(output)
+	case e.typed != nil:
+		return e.exportTypedCSV(output)
 	case e.Format == FormatParquet:
 		return e.exportParquet(output)
 	case e.Format.isDelimited():

@@ -29,6 +29,8 @@ type exporter struct {
 	ctx      context.Context
 	scanner  tableScanner
 	families []client.Family
+	// typed is nil for an export of stored keys and cells.
+	typed *typedLayout
 }
 
 type exportBatch struct {
@@ -75,7 +77,7 @@ func (e *exporter) encodeBatches(encoderCount, batchBytes int, newEncoder func()
 				lastKey = append(lastKey[:0], part.Key...)
 				e.Progress.RowCount.Add(1)
 			}
-			if len(filled.records) >= batchBytes && (isNewRow || !e.Format.isDelimited()) {
+			if len(filled.records) >= batchBytes && (isNewRow || !e.Format.isDelimited() && e.typed == nil) {
 				if err := startBatch(); err != nil {
 					return err
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
 	"github.com/kobalt-grid/regiondb/internal/protocol/keytemplate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // field is one value of a record. An absent field writes no cell.
@@ -25,6 +26,7 @@ type field struct {
 
 // recordMapper converts records, which are named fields, to rows.
 type recordMapper struct {
+	typedMapper
 	families, aggregateFamilies []string
 	defaultFamily               string
 	times                       *timeparse.Parser
@@ -81,6 +83,9 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 			return nil, err
 		}
 	}
+	if err := mapper.loadSchema(info); err != nil {
+		return nil, err
+	}
 	if options.TimestampColumn != "" {
 		mapper.timestampTemplate = keyTemplate{{Columns: keytemplate.ParseColumns(options.TimestampColumn), TimeUnit: time.Microsecond}}
 	}
@@ -97,6 +102,7 @@ func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
 	cloned := *m
 	cloned.times, cloned.reportWarning, cloned.partValues = m.times.Clone(), reportWarning, make([]partValue, len(m.partValues))
 	cloned.fields, cloned.result, cloned.values, cloned.transition = nil, client.Row{}, nil, transitionLine{}
+	cloned.keyValues = slices.Clone(m.keyValues)
 	return &cloned
 }
 
@@ -171,7 +177,8 @@ func (m *recordMapper) checkKeyColumns(recordNames []string) error {
 	if m.template == nil && findDefaultKeyColumn(names) < 0 {
 		return fmt.Errorf("no column of %s is named key, row_key or id; pass --key with the key's columns, and --columns if the input has no header", formatNames(names))
 	}
-	if _, err := m.template.joinColumns(names).findColumns(names); err != nil {
+	template, _ := m.selectTemplate(names)
+	if _, err := template.joinColumns(names).findColumns(names); err != nil {
 		return fmt.Errorf("key %w", err)
 	}
 	if _, err := m.timestampTemplate.joinColumns(names).findColumns(names); err != nil {
@@ -187,7 +194,7 @@ func (m *recordMapper) setNames(recordNames []string) (err error) {
 		return err
 	}
 	names := m.addPartitionColumns(recordNames)
-	if m.template == nil {
+	if m.template, m.usesSchemaKey = m.selectTemplate(names); m.template == nil {
 		m.template = keyTemplate{{Columns: []string{names[findDefaultKeyColumn(names)]}}}
 	}
 	m.template, m.timestampTemplate = m.template.joinColumns(names), m.timestampTemplate.joinColumns(names)
@@ -195,6 +202,7 @@ func (m *recordMapper) setNames(recordNames []string) (err error) {
 	m.timestampIndexes, _ = m.timestampTemplate.findColumns(names)
 	m.partValues = make([]partValue, len(m.template)+len(m.timestampTemplate))
 	m.columns, m.cellOrder = make([]client.Column, len(names)), make([]int, len(names))
+	m.typedColumns = make([]*schema.Column, len(names))
 	isUsed := map[string]bool{}
 	for index, name := range names {
 		m.cellOrder[index] = index
@@ -202,8 +210,9 @@ func (m *recordMapper) setNames(recordNames []string) (err error) {
 			continue
 		}
 		if !slices.Contains(m.keyIndexes, index) && !slices.Contains(m.timestampIndexes, index) {
-			m.columns[index], err = m.resolveColumn(name)
-			if err != nil {
+			if m.typedColumns[index] = m.findTypedColumn(name); m.typedColumns[index] != nil {
+				m.columns[index] = client.Column(m.typedColumns[index].Cell)
+			} else if m.columns[index], err = m.resolveColumn(name); err != nil {
 				return err
 			}
 		}
@@ -283,7 +292,7 @@ func (m *recordMapper) buildRow(fields []field, line int) (client.Row, error) {
 	if err := m.template.readValues(m.partValues, fields, m.keyIndexes, m.times); err != nil {
 		return client.Row{}, err
 	}
-	if err := m.timestampTemplate.readValues(m.partValues[len(m.template):], fields, m.timestampIndexes, m.times); err != nil {
+	if err := cmp.Or(m.checkSeparators(), m.timestampTemplate.readValues(m.partValues[len(m.template):], fields, m.timestampIndexes, m.times)); err != nil {
 		return client.Row{}, err
 	}
 	result := &m.result
@@ -295,9 +304,13 @@ func (m *recordMapper) buildRow(fields []field, line int) (client.Row, error) {
 		case column.Family == nil, slices.Contains(m.nullTexts, value.text):
 		case value.isPresent:
 			m.warnOfNullText(value.text, line)
-			m.values = append(m.values, value.text...)
-			result.Cells = append(result.Cells, client.Cell{Family: column.Family, Qualifier: column.Qualifier, Value: m.values[len(m.values)-len(value.text):]})
-			if err := m.checkAggregateValue(&result.Cells[len(result.Cells)-1], value.isEscaped); err != nil {
+			typed := m.typedColumns[index]
+			values, err := m.appendTypedValue(m.values, typed, value.text)
+			if err != nil {
+				return client.Row{}, err
+			}
+			m.values, result.Cells = values, append(result.Cells, client.Cell{Family: column.Family, Qualifier: column.Qualifier, Value: values[len(m.values):]})
+			if err := m.checkAggregateValue(&result.Cells[len(result.Cells)-1], value.isEscaped || typed != nil && typed.IsBinary); err != nil {
 				return client.Row{}, err
 			}
 		}

@@ -19,6 +19,7 @@ const maxSingleRowPageCount = 50_000
 type tableScanner struct {
 	table     *client.Table
 	selection client.Selection
+	keyTimes  client.TimeRange
 	// visitRow must not retain the row.
 	visitRow func(client.Row) error
 }
@@ -26,7 +27,7 @@ type tableScanner struct {
 func (s *tableScanner) scanRange(ctx context.Context, keys client.Range) error {
 	keys.Start = bytes.Clone(keys.Start)
 	for isSearching := false; ; isSearching = !isSearching {
-		options := client.ScanOptions{Selection: &s.selection}
+		options := client.ScanOptions{Selection: &s.selection, KeyTimes: s.keyTimes}
 		if isSearching { // A page fails as a whole, so only single-row pages locate the row.
 			options.PageRows, options.Limit = 1, maxSingleRowPageCount
 		}
@@ -60,7 +61,7 @@ func (s *tableScanner) scanRange(ctx context.Context, keys client.Range) error {
 func (s *tableScanner) findFirstKey(ctx context.Context, keys client.Range) ([]byte, error) {
 	selection := s.selection
 	selection.KeysOnly = true
-	for first, err := range s.table.Scan(ctx, keys, client.ScanOptions{Selection: &selection, Limit: 1}) {
+	for first, err := range s.table.Scan(ctx, keys, client.ScanOptions{Selection: &selection, Limit: 1, KeyTimes: s.keyTimes}) {
 		return bytes.Clone(first.Key), err
 	}
 	return nil, nil

@@ -153,7 +153,7 @@ func (f *fileStager) stageLine() error {
 	} else if err != nil {
 		return err
 	}
-	if cause := cmp.Or(validateRow(next, f.hasMilliseconds), checkTimestampUnits(next.Cells, f.info.Families, f.startTime)); cause != nil {
+	if cause := cmp.Or(validateRow(next, f.hasMilliseconds), checkTimestampUnits(next.Cells, f.info.Families, f.startTime), f.mapper.checkTypes(next)); cause != nil {
 		return &lineError{line, cause}
 	}
 	if _, isJSON := f.reader.(*jsonReader); len(next.Cells) == 0 && !isJSON && !f.mapper.hasValueColumn() { // JSON may omit a null member.

@@ -25,14 +25,15 @@ func newCountCommand() *cobra.Command {
 		Use: "count TABLE", Short: "Count the rows of a key range on the servers", Args: requireArguments(1, 1),
 		Example: "  regiondb count readings --prefix '0000000042#'",
 	}
-	notation, isJSON, bounds := addNotationFlag(command), addJSONFlag(command), addRangeFlags(command)
+	notation, isJSON, bounds, keyTimes := addNotationFlag(command), addJSONFlag(command), addRangeFlags(command), addKeyTimeFlags(command)
 	allowEmptyValues(command, "start", "end", "prefix")
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
-		keys, err := bounds.parseRange(notation)
-		if err != nil {
+		keys, rangeErr := bounds.parseRange(notation)
+		times, timesErr := keyTimes.parseTimes("")
+		if err := cmp.Or(rangeErr, timesErr); err != nil {
 			return err
 		}
-		rowCount, err := run.client.Table(arguments[0]).Count(run.ctx, keys)
+		rowCount, err := run.client.Table(arguments[0]).CountKeyTimes(run.ctx, keys, times)
 		if err != nil {
 			return err
 		}
@@ -50,14 +51,14 @@ func newAggregateCommand() *cobra.Command {
 		Short:   "Compute the count, sum, minimum and maximum of a column on the servers",
 		Example: "  regiondb aggregate readings --column m:kwh --group-by-prefix 10 --csv",
 	}
-	notation, isJSON, bounds := addNotationFlag(command), addJSONFlag(command), addRangeFlags(command)
+	notation, isJSON, bounds, keyTimes := addNotationFlag(command), addJSONFlag(command), addRangeFlags(command), addKeyTimeFlags(command)
 	allowEmptyValues(command, "start", "end", "prefix")
 	var options client.AggregateOptions
 	flags := command.Flags()
-	columnNames := flags.StringArray("column", nil, "the column `FAMILY:QUALIFIER`; rows without it are omitted")
+	columnNames := flags.StringArray("column", nil, "the column `FAMILY:QUALIFIER`, or its name in the schema; rows without it are omitted")
 	flags.IntVar(&options.GroupPrefixLength, "group-by-prefix", 0, "group the rows by the first `LENGTH` bytes of their keys (default one group)")
-	flags.StringVar(&options.GroupPeriod, "group-by-time", "", "also group by the `PERIOD` of the Unix time after the prefix: hour, day or month")
-	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of the periods, such as Europe/Berlin or UTC+1 (default UTC)")
+	flags.StringVar(&options.GroupPeriod, "group-by-time", "", "also group by the `PERIOD` of the schema's key time, or of the Unix time after the prefix: hour, day or month")
+	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of the periods and of the dates of --key-since and --key-until, such as Europe/Berlin or UTC+1 (default UTC)")
 	flags.BoolVar(&options.IntervalEnd, "interval-end", false, "each time is the end of an interval, so midnight counts in the day before it")
 	flags.BoolVar(&options.Int64, "int64", false, "values are 8-byte big-endian integers (default decimal text)")
 	isCSV := flags.Bool("csv", false, "print CSV")
@@ -67,22 +68,20 @@ func newAggregateCommand() *cobra.Command {
 			return fmt.Errorf("got %d columns, expected one --column FAMILY:QUALIFIER", len(*columnNames))
 		}
 		keys, rangeErr := bounds.parseRange(notation)
-		column, hasQualifier, columnErr := parseColumn(notation, (*columnNames)[0])
-		if !hasQualifier {
-			columnErr = fmt.Errorf("--column %.64q is not FAMILY:QUALIFIER", column.Family)
-		}
-		if err := cmp.Or(rangeErr, columnErr); err != nil {
+		times, timesErr := keyTimes.parseTimes(options.TimeZone)
+		if err := cmp.Or(rangeErr, timesErr); err != nil {
 			return err
 		}
-		options.Family, options.Qualifier = string(column.Family), string(column.Qualifier)
 		table := run.client.Table(arguments[0])
-		if options.GroupPeriod != "" && !flags.Changed("group-by-prefix") {
-			var err error
-			if options.GroupPrefixLength, err = findPrefixBeforeTime(run.ctx, table, keys, column); err != nil {
-				return err
-			}
+		options.KeyTimes = times
+		separator, err := completeAggregateOptions(run.ctx, table, notation, (*columnNames)[0], &options)
+		if err == nil && options.GroupPeriod != "" && !options.UsesSchema && !flags.Changed("group-by-prefix") {
+			options.GroupPrefixLength, err = findPrefixBeforeTime(run.ctx, table, keys, client.Column{Family: []byte(options.Family), Qualifier: []byte(options.Qualifier)})
 		}
-		groups := trimSeparators(table.Aggregate(run.ctx, keys, options), options.GroupPrefixLength)
+		if err != nil {
+			return err
+		}
+		groups := trimSeparators(table.Aggregate(run.ctx, keys, options), options.GroupPrefixLength, separator)
 		switch {
 		case *isJSON:
 			return printGroupsAsJSON(run.printer, groups)

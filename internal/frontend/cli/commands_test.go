@@ -50,6 +50,7 @@ func TestClientCommandsOverTLS(t *testing.T) {
 	t.Run("changes", checkChangeCommands)
 	t.Run("second site and continuous backup", checkConsumerCommands)
 	t.Run("bulk data", checkBulkCommands)
+	t.Run("schemas", checkSchemaCommands)
 	t.Run("regions and nodes", checkRegionAndNodeCommands)
 	t.Run("killed server", func(t *testing.T) { checkKilledServer(t, directory) })
 }

@@ -19,24 +19,28 @@ import (
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "export TABLE [FILE]", Short: "Write rows as JSON Lines, CSV or Parquet", Args: requireArguments(1, 2),
-		Long: "Write rows in key order to FILE or to standard output. JSON Lines and Parquet keep every version and timestamp.\n" +
-			"CSV has the newest value of each column.",
+		Long: "Write rows in key order to FILE or to standard output. JSON Lines keeps every version and timestamp.\n" +
+			"With a schema, CSV and Parquet have its typed columns. Without, CSV has the newest values, and Parquet every version.",
 		Example: "  regiondb export readings readings.jsonl.gz\n  regiondb export readings meter42.csv --prefix '0000000042#'",
 	}
 	notation, bounds, cells := addNotationFlag(command), addRangeFlags(command), addSelectionFlags(command)
 	allowEmptyValues(command, "start", "end", "prefix")
 	options := bulk.ExportOptions{Progress: &bulk.Progress{}}
 	command.Flags().Var(&options.Format, "format", "format of the output (default by file name, else jsonl)")
+	command.Flags().BoolVar(&options.IsRaw, "raw", false, "write the stored keys and cells although the table has a schema")
+	keyTimes := addKeyTimeFlags(command)
 	shouldGzip := command.Flags().Bool("gzip", false, "compress the output (default if FILE ends in .gz)")
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
 		keys, rangeErr := bounds.parseRange(notation)
 		selection, selectionErr := cells.parseSelection(notation)
-		err := cmp.Or(rangeErr, selectionErr)
+		times, timesErr := keyTimes.parseTimes("")
+		err := cmp.Or(rangeErr, selectionErr, timesErr)
 		if err != nil {
 			return err
 		}
 		path := append(arguments, standardStream)[1]
-		options.Keys, options.Selection = keys, *selection
+		options.Keys, options.KeyTimes, options.Selection = keys, times, *selection
+		options.ReportWarning = func(message string) { command.PrintErrln("warning: " + message) }
 		if *shouldGzip {
 			options.Compression = bulk.CompressionGzip
 		}
@@ -50,6 +54,7 @@ func newExportCommand() *cobra.Command {
 			return exportRows(run.output)
 		}
 		display := startRowDisplay(command, "exporting", options.Progress)
+		options.ReportWarning = func(message string) { display.printMessage("warning: " + message) }
 		if path == standardStream {
 			err = cmp.Or(exportRows(run.output), run.output.Flush())
 		} else {

@@ -23,7 +23,7 @@ const standardStream = "-"
 
 func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	options, flags := &bulk.ImportOptions{}, command.Flags()
-	flags.StringVar(&options.KeyTemplate, "key", "", "`TEMPLATE` of the row key (default the column key, row_key or id)")
+	flags.StringVar(&options.KeyTemplate, "key", "", "`TEMPLATE` of the row key (default that of the schema, or the column key, row_key or id)")
 	flags.StringVar(&options.Family, "family", "", "`FAMILY` of the columns not named FAMILY:QUALIFIER (default the table's only one)")
 	flags.Var(&options.Format, "format", "format of the input (default by file name, else by content)")
 	flags.StringSliceVar(&options.ColumnNames, "columns", nil, "column `NAMES` of a CSV file that has no header")

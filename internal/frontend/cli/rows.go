@@ -78,15 +78,17 @@ func newScanCommand() *cobra.Command {
 	format, cells, bounds := addRowFormatFlags(command), addSelectionFlags(command), addRangeFlags(command)
 	allowEmptyValues(command, "start", "end", "prefix")
 	var options client.ScanOptions
+	keyTimes := addKeyTimeFlags(command)
 	command.Flags().IntVar(&options.Limit, "limit", 0, "at most `N` rows (default all)")
 	command.Flags().BoolVar(&options.Reverse, "reverse", false, "the same range in descending key order")
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
 		keys, rangeErr := bounds.parseRange(format.byteNotation)
 		selection, selectionErr := cells.parseSelection(format.byteNotation)
-		if err := cmp.Or(rangeErr, selectionErr); err != nil {
+		times, timesErr := keyTimes.parseTimes("")
+		if err := cmp.Or(rangeErr, selectionErr, timesErr); err != nil {
 			return err
 		}
-		options.Selection = selection
+		options.Selection, options.KeyTimes = selection, times
 		table := run.client.Table(arguments[0]).WithRowReuse()
 		format := format.bindTable(run.ctx, table)
 		for row, err := range table.Scan(run.ctx, keys, options) {

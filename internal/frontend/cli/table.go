@@ -28,6 +28,7 @@ func newTableCommand() *cobra.Command {
 		newTableCreateCommand(),
 		newTableListCommand(),
 		newTableAlterCommand(),
+		newTableSchemaCommand(),
 		newTableDropCommand(),
 		newTableUndropCommand(),
 		newTablePromoteCommand(),

@@ -172,7 +172,7 @@ func (r *replicator) followChanges(ctx context.Context, writer *copyWriter) erro
 	if err := writer.repeatPendingRound(ctx); err != nil {
 		return err
 	}
-	defer writer.followErasureDeadline(ctx)()
+	defer writer.followDefinition(ctx)()
 	if err := r.applyRounds(ctx, writer, client.ChangeOptions{Follow: !r.IsOnce, Consumer: r.Monitor.Name}, 0); err != nil {
 		return err
 	}

@@ -97,7 +97,9 @@ func (r *Reducer) addQuery() {
 		value.Type, value.IsBinary = schema.TypeBigint, true
 	}
 	r.columns = append(r.columns[:first:first], schema.Column{Type: schema.TypeBytea}, schema.Column{Type: schema.TypeTimestamp}, value)
-	r.queryColumn, r.variable = first, first+timeColumnOffset
+	if r.queryColumn, r.variable, r.keyTimeIndex = first, first+timeColumnOffset, -1; r.Schema != nil && r.Schema.FindKeyTime() >= 0 {
+		r.keyTimeIndex = r.columns[r.Schema.FindKeyTime()].KeyIndex
+	}
 	r.GroupKeys, r.Aggregates = []Operand{{Column: first + prefixColumnOffset}}, []Aggregate{{Function: FunctionCountRows}}
 	if r.Query.Period != "" {
 		r.GroupKeys = append(r.GroupKeys, Operand{Column: r.variable, Function: timePeriodStart, TimeZone: r.Query.TimeZone})
@@ -107,17 +109,22 @@ func (r *Reducer) addQuery() {
 	}
 }
 
-// readQueryKey sets the prefix and the time of a Query. With a period, the time is the first
-// digits after PrefixLength bytes, and the prefix is the key up to them.
+// readQueryKey sets the prefix and the time of a Query. With a period, the time is that of the
+// schema, or else the first digits after PrefixLength bytes, and the prefix is the key up to it.
 func (r *Reducer) readQueryKey(key []byte) error {
 	start := min(len(key), r.Query.PrefixLength)
 	shape := keyShape{groupBytes: r.Query.PrefixLength}
 	if r.Query.Period != "" {
-		for start < len(key) && key[start]-'0' > 9 {
+		maxEnd := len(key)
+		if r.keyTimeIndex >= 0 {
+			prefix, _ := r.Schema.CutPrefix(key, r.keyTimeIndex)
+			start, maxEnd = len(prefix), len(prefix)+r.Schema.KeyParts[r.keyTimeIndex].Width
+		}
+		for start < maxEnd && key[start]-'0' > 9 {
 			start++
 		}
 		end, number := start, uint64(0)
-		for ; end < len(key) && key[end]-'0' <= 9; end++ {
+		for ; end < maxEnd && key[end]-'0' <= 9; end++ {
 			number = 10*number + uint64(key[end]-'0')
 		}
 		extraCount := end - start - secondsDigitCount

@@ -35,12 +35,14 @@ type Reducer struct {
 	columns []schema.Column
 	// variable is the column of the digits that end a key, or -1. queryColumn is the first that a Query adds.
 	variable, queryColumn int
-	cells                 []*cellInput
-	filter                *condition
-	groupKeys             []*operand
-	accumulators          []*accumulator
-	termCount             int
-	keys                  keyFilter
+	// keyTimeIndex is the key part that has the time of a Query, or -1.
+	keyTimeIndex int
+	cells        []*cellInput
+	filter       *condition
+	groupKeys    []*operand
+	accumulators []*accumulator
+	termCount    int
+	keys         keyFilter
 
 	// values has the current row's element for each column that the plan reads.
 	values []schema.Value

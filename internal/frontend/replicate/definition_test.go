@@ -9,20 +9,24 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 )
 
-func TestCopyFollowsTheErasureDeadline(t *testing.T) {
+func TestCopyFollowsTheErasureDeadlineAndTheSchema(t *testing.T) {
 	runSites(t, func(f *fixture) {
 		requireFollowed := func(deadline time.Duration, replicate func()) {
 			require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ErasureDeadline: &deadline}))
+			definition := client.TableSchema{Key: "{id}", Columns: "id bigint, q" + deadline.String() + " text", Family: "a"}
+			require.NoError(f, f.source.table.SetSchema(f.Context(), definition))
 			f.putRow(f.source.table, "1", deadline.String())
 			replicate()
 			info, err := f.destination.table.Describe(f.Context())
 			require.NoError(f, err)
 			require.Equal(f, deadline, info.ErasureDeadline)
+			copied, _ := info.GetSchema()
+			require.Equal(f, definition, copied)
 			f.requireEqualTables()
 		}
 		require.NoError(f, f.runOnce())
 		requireFollowed(90*24*time.Hour, func() { require.NoError(f, f.runOnce()) })
 		f.startProcess()
-		requireFollowed(0, func() { time.Sleep(erasureDeadlineInterval) })
+		requireFollowed(0, func() { time.Sleep(definitionInterval) })
 	})
 }
