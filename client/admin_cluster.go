@@ -16,7 +16,7 @@ import (
 
 // Status is the coordinator leader's view of the cluster.
 type Status struct {
-	// Health is "healthy", "degraded", "unavailable", or "unknown" if no coordinator answers.
+	// Health is "healthy", "overloaded", "degraded", "unavailable", or "unknown" if no coordinator answers.
 	Health string `json:"health"`
 	// Summary is Health followed by the worst problem and the response to it.
 	Summary string `json:"summary"`
@@ -166,6 +166,8 @@ type ServerStatus struct {
 	DiskCapacityBytes uint64 `json:"disk_capacity_bytes"`
 	// RequestRate is in requests per second.
 	RequestRate float64 `json:"request_rate"`
+	// Overloaded is set while requests wait for the server, in its queues or in those of clients.
+	Overloaded bool `json:"overloaded"`
 }
 
 // Event is a recent decision of the coordinator leader.
@@ -261,7 +263,7 @@ func decodeServerStatus(status *pb.ServerStatus) ServerStatus {
 		Address: server.GetClientAddress(), HTTPAddress: server.GetHttpAddress(),
 		State: formatEnum(server.GetState(), "STATE_"), Live: server.GetLive(), Incarnation: server.GetIncarnation(),
 		RegionCount: status.RegionCount, Impairment: status.Impairment, RequestRate: status.RequestRate,
-		DiskFreeBytes: status.DiskFreeBytes, DiskCapacityBytes: status.DiskCapacityBytes,
+		DiskFreeBytes: status.DiskFreeBytes, DiskCapacityBytes: status.DiskCapacityBytes, Overloaded: status.IsOverloaded,
 	}
 }
 

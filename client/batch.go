@@ -40,6 +40,7 @@ type batchEntry struct {
 type batchFrame struct {
 	call    *blockingCall
 	entries []*batchEntry
+	err     error
 }
 
 // framePosition locates a write in its round. frame is nil if the write is held back.
@@ -64,8 +65,6 @@ type batch struct {
 	// retryRoute and retry belong to the round's entry that is due first.
 	retryRoute *route
 	retry      retryPlan
-	// isRefused is set if a server has refused a frame of the round for its load.
-	isRefused bool
 }
 
 // sendBatch sets the reply or the error of every entry that is not done. It stops
@@ -80,7 +79,6 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 			first++
 			continue
 		}
-		hadBegun := b.progress.hasBegun.Load()
 		err := b.runRound(first)
 		switch {
 		case err != nil:
@@ -92,7 +90,6 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 			// entry. A long batch that progresses has some refusal in most rounds.
 			b.releaseContext()
 			b.operation = operation{table: t, ctx: ctx, progress: b.progress}
-		case b.isRefused && !hadBegun && b.progress.hasBegun.Load(): // Another server has done its part, so the next attempt is preferred.
 		case b.retryRoute != nil:
 			b.waitForRetry(b.retryRoute, b.retry)
 		}
@@ -207,7 +204,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 func (b *batch) waitForTurns(first int) (turns []*rpc.Turn, err error) {
 	var sample [sampledEntryCount]route
 	owners, endIndex := sample[:0], min(first+batchWindowSize, len(b.entries))
-	for index := first; index < endIndex && !b.progress.isAdmitted.Load(); index += 1 + (endIndex-first)/sampledEntryCount {
+	for index := first; index < endIndex && !b.progress.hasOutcome.Load(); index += 1 + (endIndex-first)/sampledEntryCount {
 		entry := &b.entries[index]
 		owner, _ := b.table.client.router.cache.Load().findRoute(b.table.name, clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
 		owners = append(owners, owner)
@@ -225,7 +222,7 @@ func (b *batch) waitForTurns(first int) (turns []*rpc.Turn, err error) {
 
 // runRound exchanges the next attempts of the entries from index first. An error ends the batch.
 func (b *batch) runRound(first int) error {
-	b.retryRoute, b.isRefused = nil, false
+	b.retryRoute = nil
 	var frames map[*rpc.Client]*batchFrame
 	turns, err := b.waitForTurns(first)
 	if err == nil {
@@ -240,6 +237,11 @@ func (b *batch) runRound(first int) error {
 		turn.FinishTurn()
 	}
 	for _, frame := range frames {
+		if err == nil { // What follows a refusal depends on the other replies.
+			frame.err = frame.call.awaitReply(&b.operation)
+		}
+	}
+	for _, frame := range frames {
 		if err == nil {
 			b.receiveFrame(frame)
 		}
@@ -250,8 +252,7 @@ func (b *batch) runRound(first int) error {
 
 func (b *batch) receiveFrame(frame *batchFrame) {
 	var outcomes [][]byte
-	frameErr := frame.call.awaitReply(&b.operation)
-	b.isRefused = b.isRefused || rpc.GetCode(frameErr) == rpc.CodeOverloaded
+	frameErr := frame.err
 	if frameErr == nil {
 		outcomes, frameErr = decodeOutcomes(frame)
 	}

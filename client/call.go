@@ -51,7 +51,7 @@ func (c *call) sendRequest(o *operation, method rpc.Method, destination *route) 
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	c.pending = destination.server.connection.SendWithTerms(method, o.getTerms(), c.request, c.onReply)
-	o.progress.recordSent()
+	o.progress.claimFirstRequest()
 	o.table.client.router.watchdog.addCall(c)
 }
 
@@ -95,7 +95,7 @@ func (c *blockingCall) awaitReply(o *operation) (err error) {
 	if err != nil {
 		o.recordFailedAttempt(&c.attempt, err)
 	}
-	o.progress.recordReply(err)
+	o.progress.recordOutcome(err)
 	return err
 }
 

@@ -115,6 +115,7 @@ func (o *operation) sendUntilAnswered(method rpc.Method, target clientrpc.Target
 		}
 		err = o.prepareRetry(&destination, write, err)
 	}
+	o.progress.recordOutcome(err)
 	return nil, destination, write.markOutcome(err)
 }
 
@@ -191,6 +192,10 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 	switch failure := rpc.GetFailure(attemptErr); {
 	case errors.Is(attemptErr, errSilent):
 		return retryPlan{}, nil
+	case rpc.IsShed(attemptErr) && o.progress.isBegun(): // Another server has done its part, so the next attempt is preferred.
+		return retryPlan{}, nil
+	case rpc.IsShed(attemptErr):
+		return retryPlan{}, kindError{attemptErr, ErrOverloaded}
 	case (failure == rpc.FailureReset || failure == rpc.FailureCanceled) && !o.hasRedialed:
 		o.hasRedialed = true // Only a new connection shows whether the server is gone.
 		return retryPlan{}, nil

@@ -9,25 +9,29 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
-// minBulkScanRows is the limit from which a scan is bulk work. A server lets a shorter one pass its queue.
-const minBulkScanRows = 256
+const (
+	// minBulkScanRows is the limit from which a scan is bulk work. A server lets a shorter one pass its queue.
+	minBulkScanRows      = 256
+	silenceCheckInterval = time.Second
+)
 
-const silenceCheckInterval = time.Second
+var errBacklog error = kindError{rpc.ErrBacklog, ErrOverloaded}
 
 // bulkProgress is shared by the requests of one scan, aggregate or batch. Only the first of them waits for a
 // window, and after the first reply the servers prefer the others to new work. See journal/goodput.md.
 type bulkProgress struct {
 	window rpc.Window
-	// admitted is nil if the requests are sequential. Otherwise it is closed when one is sent.
-	admitted             chan struct{}
-	isAdmitted, hasBegun atomic.Bool
+	// isClaimed is set once a request is the first, and hasOutcome once that has ended. It then sets hasBegun or isShed, or neither.
+	isClaimed, hasOutcome, hasBegun, isShed atomic.Bool
+	// outcome is closed with hasOutcome. It is nil if only one goroutine sends the requests.
+	outcome chan struct{}
 }
 
 type bulkProgressKey struct{}
 
 // beginBulkRead makes the requests of the returned context one operation.
 func beginBulkRead(ctx context.Context) context.Context {
-	return context.WithValue(ctx, bulkProgressKey{}, &bulkProgress{window: rpc.WindowScan, admitted: make(chan struct{})})
+	return context.WithValue(ctx, bulkProgressKey{}, &bulkProgress{window: rpc.WindowScan, outcome: make(chan struct{})})
 }
 
 // findBulkProgress returns nil for a request that is an operation by itself.
@@ -39,6 +43,8 @@ func findBulkProgress(ctx context.Context, method rpc.Method) *bulkProgress {
 	return progress
 }
 
+// The methods of bulkProgress accept a nil receiver.
+
 func (p *bulkProgress) getWindow() rpc.Window {
 	if p == nil {
 		return rpc.WindowRow
@@ -46,77 +52,93 @@ func (p *bulkProgress) getWindow() rpc.Window {
 	return p.window
 }
 
-func (p *bulkProgress) recordSent() {
-	if p != nil && !p.isAdmitted.Swap(true) && p.admitted != nil {
-		close(p.admitted)
-	}
+func (p *bulkProgress) isBegun() bool { return p != nil && p.hasBegun.Load() }
+
+// claimFirstRequest reports false if another goroutine has the operation's first request.
+func (p *bulkProgress) claimFirstRequest() bool {
+	return p == nil || p.outcome == nil || !p.isClaimed.Swap(true)
 }
 
-// recordReply follows a request that a server has answered, or refused.
-func (p *bulkProgress) recordReply(err error) {
-	if p != nil && err == nil {
+// recordOutcome follows an attempt, and a request that ends without one.
+func (p *bulkProgress) recordOutcome(err error) {
+	if p == nil || p.hasBegun.Load() {
+		return
+	}
+	if err == nil {
 		p.hasBegun.Store(true)
+	} else if rpc.IsShed(err) {
+		p.isShed.Store(true)
+	}
+	if !p.hasOutcome.Swap(true) && p.outcome != nil {
+		close(p.outcome)
 	}
 }
 
-// getRemainingTime returns the time until the deadline of the operation, or of its current request.
-func (o *operation) getRemainingTime() time.Duration {
+// getTerms describes the next attempt to the queues. Without a deadline, its timeout is that of a request.
+func (o *operation) getTerms() rpc.Terms {
+	terms := rpc.Terms{Terms: admission.Terms{Timeout: o.table.client.timeout, HasBegun: o.progress.isBegun()}, Window: o.progress.getWindow(), IsDelayed: o.isDelayed}
 	if deadline, hasDeadline := o.ctx.Deadline(); hasDeadline {
-		return max(time.Until(deadline), 1)
+		terms.Timeout = max(time.Until(deadline), 1)
 	}
-	return o.table.client.timeout
-}
-
-// getTerms describes the next attempt to the queues.
-func (o *operation) getTerms() (terms rpc.Terms) {
-	terms.Timeout, terms.Window, terms.IsDelayed = o.getRemainingTime(), o.progress.getWindow(), o.isDelayed
-	terms.HasBegun = o.progress != nil && o.progress.hasBegun.Load()
 	return terms
 }
 
 // needsTurn reports whether the next attempt must wait for a window of destination.
 func (o *operation) needsTurn(destination *route) bool {
-	return (o.progress == nil || !o.progress.isAdmitted.Load()) && destination.server.connection.IsWindowFull(o.progress.getWindow())
+	return (o.progress == nil || !o.progress.hasOutcome.Load()) && destination.server.connection.IsWindowFull(o.progress.getWindow())
 }
 
 // waitForTurn returns once the operation may send to destination, or that route has changed. The caller then
 // finds the route again, and finishes the turn after it has sent its request. An error ends the operation.
-func (o *operation) waitForTurn(destination *route, hasOtherTurn bool) (turn *rpc.Turn, err error) {
+func (o *operation) waitForTurn(destination *route, hasOtherTurn bool) (*rpc.Turn, error) {
 	o.beginStall()
-	router, connection, start := &o.table.client.router, destination.server.connection, time.Now()
-	turn = connection.RequestTurn(o.progress.getWindow(), admission.Terms{Timeout: o.getRemainingTime(), HasBegun: hasOtherTurn})
-	var admitted chan struct{}
-	if o.progress != nil {
-		admitted = o.progress.admitted
-	}
-	// The calls that fill the window may all have expired, and then none would ask for a new owner, or replace a silent connection.
-	knownSilence, silenceChecks := silence{start, connection.GetProgress()}, time.Tick(silenceCheckInterval)
-	router.poller.waiterCount.Add(1)
-	defer router.poller.waiterCount.Add(-1)
-	router.poller.startPoll()
-	for cache, isWaiting := router.cache.Load(), true; isWaiting && !cache.isRerouted(o.table.name, destination); cache = router.cache.Load() {
-		select {
-		case <-cache.replaced:
-			router.poller.startPoll()
-			continue
-		case <-silenceChecks:
-			router.watchdog.recordUnansweredLookup(connection, knownSilence)
-			continue
-		case <-admitted:
-		case <-turn.Decided:
-			if turn.Err != nil {
-				err = kindError{rpc.ErrBacklog, ErrOverloaded}
-			}
-		case <-o.ctx.Done():
-			err = rpc.ErrBacklog
-		}
-		isWaiting = false
-	}
+	terms, start := admission.Terms{Timeout: o.getTerms().Timeout, HasBegun: hasOtherTurn}, time.Now()
+	turn := destination.server.connection.RequestTurn(o.progress.getWindow(), terms)
+	err := o.awaitDecision(turn, destination)
+	waitDuration := time.Since(start)
+	o.isDelayed = o.isDelayed || waitDuration >= min(rpc.MinReportedDelay, terms.Timeout/8)
+	o.stallTime = o.stallTime.Add(waitDuration) // The wait lengthens no backoff.
 	if err != nil && o.ctx.Err() != nil {
-		router.watchdog.recordUnansweredLookup(connection, knownSilence)
 		err = newContextError(o.ctx, rpc.ErrBacklog)
 	}
-	waitDuration := time.Since(start)
-	o.isDelayed, o.stallTime = o.isDelayed || waitDuration >= rpc.MinReportedDelay, o.stallTime.Add(waitDuration) // The wait lengthens no backoff.
 	return turn, err
+}
+
+// awaitDecision does the watchdog's work, because the calls that fill the window may all have expired.
+// None would then ask for a new owner, or replace a silent connection.
+func (o *operation) awaitDecision(turn *rpc.Turn, destination *route) error {
+	router, connection := &o.table.client.router, destination.server.connection
+	knownSilence, silenceChecks := silence{time.Now(), connection.GetProgress()}, time.Tick(silenceCheckInterval)
+	router.poller.waiterCount.Add(1)
+	defer router.poller.waiterCount.Add(-1)
+	var outcome chan struct{}
+	if o.progress != nil {
+		outcome = o.progress.outcome
+	}
+	for cache, decided := router.cache.Load(), turn.Decided; !cache.isRerouted(o.table.name, destination); cache = router.cache.Load() {
+		router.poller.startPoll()
+		select {
+		case <-cache.replaced:
+		case <-silenceChecks:
+			router.watchdog.recordUnansweredLookup(connection, knownSilence)
+		case <-decided:
+			if !o.progress.claimFirstRequest() {
+				decided = nil
+				turn.FinishTurn()
+			} else if turn.Err != nil {
+				return errBacklog
+			} else {
+				return nil
+			}
+		case <-outcome:
+			if o.progress.isShed.Load() && !o.progress.isBegun() {
+				return errBacklog
+			}
+			return nil
+		case <-o.ctx.Done():
+			router.watchdog.recordUnansweredLookup(connection, knownSilence)
+			return errBacklog
+		}
+	}
+	return nil
 }

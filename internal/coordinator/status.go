@@ -25,6 +25,8 @@ import (
 // status uses, which bounds the reports that frequent status requests cause.
 const statusAgePerServer = 5 * time.Millisecond
 
+const maxOverloadedSampleAge = 10 * time.Second
+
 // statusReporter describes the cluster to operators. It changes nothing.
 type statusReporter struct {
 	termCtx     context.Context
@@ -63,6 +65,7 @@ func (r *statusReporter) inspectServers(ctx context.Context) (inspection, error)
 	serverRevision := queryCluster(r.tracker, func(c clusterView) int64 { return c.serverRevision })
 	results := r.inspections.DoChan(fmt.Sprint(serverRevision), func() (any, error) {
 		samples := r.sampler.collectSamples(r.termCtx, time.Duration(len(r.tracker.directory.ListServers()))*statusAgePerServer)
+		r.addOverloadedSamples(samples)
 		return inspection{samples, r.getFileAssessment(samples, serverRevision), r.getRetentionReport()}, nil
 	})
 	select {
@@ -71,6 +74,23 @@ func (r *statusReporter) inspectServers(ctx context.Context) (inspection, error)
 	case <-ctx.Done():
 		return inspection{}, ctx.Err()
 	}
+}
+
+func (s *serverSample) isOverloaded() bool {
+	return time.Duration(s.report.Saturation.GetQueueDelayMicroseconds())*time.Microsecond > maxQueueDelay
+}
+
+// addOverloadedSamples adds the last sample of each live server that was overloaded, and has now missed its report.
+// One that serves nothing would have been fenced.
+func (r *statusReporter) addOverloadedSamples(samples map[uint64]*serverSample) {
+	r.tracker.viewCluster(func(c clusterView) {
+		for incarnation := range c.liveIncarnations {
+			last := r.sampler.latestSamples.Get(incarnation)
+			if samples[incarnation] == nil && last != nil && last.isOverloaded() && time.Since(last.time) < maxOverloadedSampleAge {
+				samples[incarnation] = last
+			}
+		}
+	})
 }
 
 func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, error) {
@@ -166,7 +186,7 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 		serverStatus := &pb.ServerStatus{Server: server, RegionCount: uint64(len(c.regionsByOwner[server.Incarnation]))}
 		serverStatus.DownMicroseconds = findDownEvent(status.Events, server).GetUnixMicroseconds()
 		if sample := samples[server.Incarnation]; sample != nil {
-			serverStatus.RequestRate = sample.operationRate
+			serverStatus.RequestRate, serverStatus.IsOverloaded = sample.operationRate, sample.isOverloaded()
 			if canWrite { // Otherwise no server can write, and that is not its fault.
 				serverStatus.Impairment = health.ShortenText(sample.report.Impairment)
 			}

@@ -13,3 +13,6 @@ func (s *Server) GetFileStore() storedfile.Store { return s.files }
 
 // GetShortPageSlots returns the semaphore of the pages that bypass the limiter.
 func (s *Server) GetShortPageSlots() chan struct{} { return s.shortPageSlots }
+
+// GetBatchLimiter returns the limiter of batches.
+func (s *Server) GetBatchLimiter() *processors.Limiter { return s.batchLimiter }

@@ -18,10 +18,7 @@ const maxLapsedQueuedCount = 256
 // maxBatchSlotDuration ends the slot of a batch that waits where it does not release it, as for a region's mutex.
 const maxBatchSlotDuration = 20 * time.Millisecond
 
-var (
-	errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "queue the request: %w", admission.ErrExhausted)
-	errDeadline  = rpc.Errorf(rpc.CodeOverloaded, "%w", admission.ErrDeadline)
-)
+var errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "queue the request: %w", admission.ErrExhausted)
 
 // requestQueue runs the requests that cannot complete on their connection:
 // those that read the disk, wait for a region, or do much work.
@@ -70,7 +67,7 @@ func (s *Server) acquireSlot(limiter *processors.Limiter, from *caller) error {
 	}
 	if err != nil {
 		s.countRefusal()
-		return errDeadline
+		return rpc.ErrShed
 	}
 	return nil
 }

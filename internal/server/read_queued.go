@@ -63,7 +63,7 @@ func (r *reader) waitForCaller(responder rpc.Responder) error {
 		}
 	}
 	if r.from.hasExpired() {
-		return errDeadline
+		return rpc.ErrShed
 	}
 	return r.from.ctx.Err()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -59,6 +60,7 @@ func (m *saturationMeter) getQueueDelay() time.Duration {
 func (s *Server) countRefusal() {
 	s.metrics.refusals.Inc()
 	s.saturation.refusalCount.Add(1)
+	s.saturation.recordWait(rpc.MinReportedDelay)
 }
 
 // getSaturationReport tells the balancer and the status how close the server is to its capacity.

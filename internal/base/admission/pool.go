@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +99,7 @@ func (p *Pool) GetCounters() Counters {
 		class.mutex.Lock()
 		counters.ReservedBytes += uint64(class.reservedBytes)
 		counters.PeakBytes += uint64(class.peakBytes)
-		counters.WaiterCount += uint64(class.waiters.Len())
+		counters.WaiterCount += uint64(class.countWaitersLocked())
 		class.mutex.Unlock()
 	}
 	return counters
@@ -137,12 +136,16 @@ type sizeClass struct {
 
 	mutex                    sync.Mutex
 	reservedBytes, peakBytes int
-	waiters                  list.List // of *waiter
+	// next is nil, or has left waiters and is the next to get memory.
+	waiters Queue
+	next    *Waiter
 }
 
-type waiter struct {
-	byteCount int
-	granted   chan struct{}
+func (c *sizeClass) countWaitersLocked() int {
+	if c.next == nil {
+		return 0
+	}
+	return 1 + c.waiters.GetLength()
 }
 
 // hasRoom reports whether a reservation of heldBytes may have byteCount instead.
@@ -163,7 +166,7 @@ func (c *sizeClass) addBytesLocked(byteCount int) {
 func (c *sizeClass) tryGrow(heldBytes, byteCount int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if heldBytes == 0 && c.waiters.Len() > 0 || !c.hasRoom(heldBytes, byteCount) {
+	if heldBytes == 0 && c.next != nil || !c.hasRoom(heldBytes, byteCount) {
 		return false
 	}
 	c.addBytesLocked(byteCount - heldBytes)
@@ -179,35 +182,49 @@ func (c *sizeClass) addBytes(byteCount int) {
 }
 
 func (c *sizeClass) grantWaitersLocked() {
-	for first := c.waiters.Front(); first != nil && c.hasRoom(0, first.Value.(*waiter).byteCount); first = c.waiters.Front() {
-		next := c.waiters.Remove(first).(*waiter)
-		c.addBytesLocked(next.byteCount)
-		close(next.granted)
+	for {
+		if c.next == nil {
+			c.next = c.waiters.admitWaiter()
+		}
+		if c.next == nil || !c.hasRoom(0, c.next.byteCount) {
+			return
+		}
+		c.addBytesLocked(c.next.byteCount)
+		close(c.next.granted)
+		c.next = nil
 	}
 }
 
-// waitForBytes reports false if ctx has ended or the class has too many waiters.
-func (c *sizeClass) waitForBytes(ctx context.Context, byteCount int) bool {
+// waitForBytes reports false if ctx has ended, the class has too many waiters, or the request cannot meet terms.
+func (c *sizeClass) waitForBytes(ctx context.Context, byteCount int, terms Terms) bool {
 	c.mutex.Lock()
-	if c.waiters.Len() > c.capacityBytes/bytesPerWaiter {
+	if c.countWaitersLocked() > c.capacityBytes/bytesPerWaiter && !terms.HasBegun {
 		c.mutex.Unlock()
 		return false
 	}
-	granted := make(chan struct{})
-	element := c.waiters.PushBack(&waiter{byteCount, granted})
+	waiter := c.waiters.AddWaiter(terms, terms.Timeout > 0 && byteCount > freeBytes) // Single rows take turns with bulk work.
+	waiter.byteCount, waiter.granted = byteCount, make(chan struct{})
 	c.grantWaitersLocked()
 	c.mutex.Unlock()
 	select {
-	case <-granted:
+	case <-waiter.Decided:
+		if waiter.Err == nil {
+			select {
+			case <-waiter.granted:
+			case <-ctx.Done():
+			}
+		}
 	case <-ctx.Done():
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	select {
-	case <-granted:
+	case <-waiter.granted:
 		return true
 	default:
-		c.waiters.Remove(element)
+		if c.waiters.RemoveWaiter(waiter); c.next == waiter {
+			c.next = nil
+		}
 		c.grantWaitersLocked()
 		return false
 	}

@@ -40,6 +40,9 @@ type Waiter struct {
 	terms       Terms
 	arrivalTime time.Time
 	hasLeft     bool
+	// byteCount and granted are those of a waiter for memory.
+	byteCount int
+	granted   chan struct{}
 }
 
 // Queue decides which operation starts next, and which cannot meet their deadlines. Clients and
@@ -92,7 +95,9 @@ func (q *Queue) RemoveWaiter(waiter *Waiter) {
 }
 
 // AdmitNext admits one waiter, and may refuse others. It reports false if none was left to admit.
-func (q *Queue) AdmitNext() bool {
+func (q *Queue) AdmitNext() bool { return q.admitWaiter() != nil }
+
+func (q *Queue) admitWaiter() *Waiter {
 	for q.waiterCount > 0 {
 		now := time.Now()
 		q.decayCounts(now)
@@ -105,9 +110,9 @@ func (q *Queue) AdmitNext() bool {
 			q.admissionCount++
 		}
 		q.decideWaiter(waiter, nil)
-		return true
+		return waiter
 	}
-	return false
+	return nil
 }
 
 func (q *Queue) decideWaiter(waiter *Waiter, err error) {

@@ -21,7 +21,9 @@ type Reservation struct {
 	// the size for the next attempt.
 	chargedBytes int
 	isFixed      bool
-	ctx          context.Context // set during Run
+	// hasBegun is set once the reservation has held more than freeBytes.
+	hasBegun bool
+	ctx      context.Context // set during Run
 }
 
 // NewReservation returns an empty reservation.
@@ -86,6 +88,7 @@ func (r *Reservation) TryMoveToReserve(reserve Reserve, byteCount int) bool {
 // shrinking, which keeps the size class, and for memory that is already allocated.
 func (r *Reservation) Resize(byteCount int) {
 	previous, previousBytes := r.class, r.heldBytes
+	r.hasBegun = r.hasBegun || previousBytes > freeBytes
 	r.heldBytes = byteCount
 	if byteCount == 0 {
 		r.class = nil
@@ -136,7 +139,11 @@ func (r *Reservation) AcquireWithReserve(ctx context.Context, reserve Reserve, b
 func (r *Reservation) waitForClass(ctx context.Context, class *sizeClass, byteCount int, timeout time.Duration) error {
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if !class.waitForBytes(waitContext, byteCount) {
+	var terms Terms
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		terms = Terms{Timeout: max(time.Until(deadline), 1), HasBegun: r.hasBegun}
+	}
+	if !class.waitForBytes(waitContext, byteCount, terms) {
 		return cmp.Or(ctx.Err(), r.pool.refuseBytes(byteCount))
 	}
 	r.class, r.heldBytes = class, byteCount

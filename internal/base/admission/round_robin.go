@@ -41,10 +41,10 @@ func (r *roundRobin) findOldest() *Waiter {
 }
 
 // popWaiter follows findOldest, and removes its result. If recentTime is not zero, it prefers
-// the last waiter of that list, if that one has arrived since.
+// the last waiter of that list, if that one has a timeout and has arrived since.
 func (r *roundRobin) popWaiter(recentTime time.Time) (waiter *Waiter) {
 	if last := len(r.waiters) - 1; last >= 0 {
-		if waiter = r.waiters[last]; !recentTime.IsZero() && !waiter.hasLeft && waiter.arrivalTime.After(recentTime) {
+		if waiter = r.waiters[last]; !recentTime.IsZero() && !waiter.hasLeft && waiter.terms.Timeout > 0 && waiter.arrivalTime.After(recentTime) {
 			r.waiters[last], r.waiters = nil, r.waiters[:last]
 		} else {
 			waiter, r.waiters[0], r.waiters = r.waiters[0], nil, r.waiters[1:]

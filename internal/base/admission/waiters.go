@@ -7,5 +7,5 @@ func (r *Reservation) HasWaiters() bool {
 	}
 	r.class.mutex.Lock()
 	defer r.class.mutex.Unlock()
-	return r.class.waiters.Len() > 0
+	return r.class.next != nil
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -16,8 +17,21 @@ const (
 	backloggedCallCount = 16
 )
 
-// ErrBacklog is the error of a call that has left the queue of a Window unsent.
-var ErrBacklog = Errorf(CodeOverloaded, "the request was not sent: %w", admission.ErrDeadline)
+// shedDetail marks the refusals of an admission.Queue.
+const shedDetail = "shed"
+
+var (
+	// ErrBacklog is the error of a call that has left the queue of a Window unsent.
+	ErrBacklog = &Error{Code: CodeOverloaded, Message: "the request was not sent: the backlog for its server exceeds its timeout", Detail: []byte(shedDetail)}
+	// ErrShed is a server's refusal of work that cannot meet its deadline.
+	ErrShed = &Error{Code: CodeOverloaded, Message: "the request was not started: the server's backlog exceeds its timeout", Detail: []byte(shedDetail)}
+)
+
+// IsShed reports whether err is ErrBacklog or ErrShed. Another attempt would only add to the load.
+func IsShed(err error) bool {
+	refusal, isCoded := errors.AsType[*Error](err)
+	return isCoded && refusal.Code == CodeOverloaded && string(refusal.Detail) == shedDetail
+}
 
 // Window is a kind of call whose number in flight on a connection is limited while the server has a backlog.
 type Window uint8
@@ -179,8 +193,9 @@ func (c *clientConn) admitTurnsLocked() {
 // Turn is the position of a call in the queue of a full Window.
 type Turn struct {
 	*admission.Waiter
-	conn   *clientConn
-	window Window
+	conn       *clientConn
+	window     Window
+	isFinished bool
 }
 
 // IsWindowFull reports whether a call needs a Turn. A nil client has room.
@@ -199,16 +214,17 @@ func (c *Client) RequestTurn(window Window, terms admission.Terms) *Turn {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	conn := c.current
-	turn := &Turn{conn.backlog.windows[window].queue.AddWaiter(terms), conn, window}
+	turn := &Turn{Waiter: conn.backlog.windows[window].queue.AddWaiter(terms), conn: conn, window: window}
 	conn.admitTurnsLocked()
 	return turn
 }
 
-// FinishTurn leaves the queue, or frees the room that the turn was given. It accepts a nil receiver.
+// FinishTurn leaves the queue, or frees the room that the turn was given. It accepts a nil receiver, and repeated calls.
 func (t *Turn) FinishTurn() {
-	if t == nil {
+	if t == nil || t.isFinished {
 		return
 	}
+	t.isFinished = true
 	t.conn.client.mutex.Lock()
 	defer t.conn.client.mutex.Unlock()
 	state := &t.conn.backlog.windows[t.window]

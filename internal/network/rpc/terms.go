@@ -13,8 +13,8 @@ const (
 	maxTermsMilliseconds = isDelayedFlag - 1
 )
 
-// MinReportedDelay is the wait in a Window from which a call is delayed.
-const MinReportedDelay = maxTargetDelay
+// MinReportedDelay is the wait in a Window from which a call is delayed. One with a short timeout is so earlier.
+const MinReportedDelay = 2 * maxTargetDelay
 
 // Terms is what the queues of the client and the server know about a request for rows.
 type Terms struct {

@@ -20,6 +20,8 @@ type State string
 const (
 	// Healthy means that there is no problem.
 	Healthy State = "healthy"
+	// Overloaded means that every node works, and some server gets more requests than it can serve.
+	Overloaded State = "overloaded"
 	// Degraded means that every region can be read and written despite a problem.
 	Degraded State = "degraded"
 	// Unavailable means that some region cannot be read or cannot be written.
@@ -96,6 +98,15 @@ func AssessStatus(status *pb.ClusterStatus) Assessment {
 		}
 		worst := &assessment.Problems[0]
 		worst.Cause, worst.Detail = describeUnavailableRegions(status), cmp.Or(worst.Detail, worst.Cause)
+	}
+	if names, _ := listServers(status, (*pb.ServerStatus).GetIsOverloaded); len(names) > 0 {
+		if len(assessment.Problems) == 0 {
+			assessment.State = Overloaded
+		}
+		assessment.Problems = append(assessment.Problems, Problem{
+			"reduce the load or add servers", describeNodes(names, "has a backlog of requests", "have a backlog of requests"),
+			"Requests that cannot meet their deadline are refused. `regiondb status` lists the busiest clients",
+		})
 	}
 	if assessment.Problems = append(assessment.Problems, listWarnings(status)...); len(assessment.Problems) == 0 {
 		assessment.State = Healthy

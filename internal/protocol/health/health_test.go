@@ -31,6 +31,8 @@ func TestSummaryNamesStateCauseAndAction(t *testing.T) {
 			}
 		}, `s0, s1 and 18 more, because they are down\.\n.*m3\) and 16 more`},
 		{"slow server", func(s *pb.ClusterStatus) { s.Servers[2].Impairment = "it is slow" }, `^degraded: check .* s2, because it is impaired\.\n.*it is slow`},
+		{"overload precedes warnings", func(s *pb.ClusterStatus) { s.Servers[2].IsOverloaded, s.UnderReplicatedCount = true, 1 }, `^overloaded: reduce the load .* s2 has a backlog.*\n.*\nStop no server`},
+		{"failure precedes overload", func(s *pb.ClusterStatus) { s.Servers[2].IsOverloaded, s.Servers[1].Server.Live = true, false }, `^degraded: start .*\n.*\nReduce the load`},
 		{"long errors", func(s *pb.ClusterStatus) { s.Servers[2].Impairment = strings.Repeat("failed\n", 500) }, `impaired\.\n.{200}…\.$`},
 		{"rack violation", func(s *pb.ClusterStatus) { s.RackViolationCount = 2 }, `^degraded: stop no rack, because 2 files .* fewer racks`},
 		{"cut", func(s *pb.ClusterStatus) { s.Cuts = []string{"s1 cannot reach s2"} }, `^degraded: repair the network.*\ns1 cannot reach s2`},

@@ -1998,8 +1998,10 @@ type ServerStatus struct {
 	DownMicroseconds int64 `protobuf:"varint,21,opt,name=down_microseconds,json=downMicroseconds,proto3" json:"down_microseconds,omitempty"`
 	// The regions of other owners that the leader will return to this live server.
 	DisplacedRegionCount uint64 `protobuf:"varint,22,opt,name=displaced_region_count,json=displacedRegionCount,proto3" json:"displaced_region_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Requests wait for it, in its queues or in those of clients.
+	IsOverloaded  bool `protobuf:"varint,23,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
@@ -2086,6 +2088,13 @@ func (x *ServerStatus) GetDisplacedRegionCount() uint64 {
 		return x.DisplacedRegionCount
 	}
 	return 0
+}
+
+func (x *ServerStatus) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 type CoordinatorStatus struct {
@@ -3312,7 +3321,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x10scanned_row_rate\x18\a \x01(\x01R\x0escannedRowRate\x12\x1e\n" +
 	"\n" +
 	"impairment\x18\b \x01(\tR\n" +
-	"impairment\"\xdc\x02\n" +
+	"impairment\"\x81\x03\n" +
 	"\fServerStatus\x12+\n" +
 	"\x06server\x18\x01 \x01(\v2\x13.regiondb.v1.ServerR\x06server\x12!\n" +
 	"\fregion_count\x18\x02 \x01(\x04R\vregionCount\x12\x1e\n" +
@@ -3323,7 +3332,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\frequest_rate\x18\x06 \x01(\x01R\vrequestRate\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x14 \x01(\x04R\x11diskCapacityBytes\x12+\n" +
 	"\x11down_microseconds\x18\x15 \x01(\x03R\x10downMicroseconds\x124\n" +
-	"\x16displaced_region_count\x18\x16 \x01(\x04R\x14displacedRegionCount\"\xaa\x02\n" +
+	"\x16displaced_region_count\x18\x16 \x01(\x04R\x14displacedRegionCount\x12#\n" +
+	"\ris_overloaded\x18\x17 \x01(\bR\fisOverloaded\"\xaa\x02\n" +
 	"\x11CoordinatorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1c\n" +
