@@ -59,7 +59,7 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return checkFlagsAreNotEmpty(command) }
-	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newCountCommand(), newAggregateCommand(),
+	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newCountCommand(), newAggregateCommand(), newSQLCommand(),
 		newDeleteCommand(), newDeleteRangeCommand(), newChangesCommand(), newPurgeDeletedCommand())
 	addHelpGroup(root, "Bulk data:", newImportCommand(), newExportCommand(), newSnapshotCommand(), newBackupCommand(), newBackupsCommand(), newRestoreCommand(),
 		newReplicateCommand())

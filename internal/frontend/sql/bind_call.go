@@ -1,0 +1,176 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/multigres/multigres/go/common/parser/ast"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+)
+
+// selectCalls collects the aggregate and window calls of one SELECT.
+type selectCalls struct {
+	// inputSlots are those of its FROM clause.
+	inputSlots   slotSet
+	aggregates   []*aggregateCall
+	windows      []*windowNode
+	namedWindows map[string]*ast.WindowDef
+}
+
+func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
+	name := getSystemName(tree.Funcname)
+	refuseIf(tree.FuncVariadic, "VARIADIC")
+	aggregateCount, windowCount := s.aggregateUseCount, s.windowUseCount
+	arguments := b.bindExpressions(s, getItems(tree.Args))
+	order := b.bindSortKeys(tree.AggOrder, func(key ast.Node) *expression { return b.bindExpression(s, key) })
+	filter := b.bindCondition(s, "FILTER", tree.AggFilter)
+	if name == "count" && tree.AggStar {
+		arguments = append(arguments, newLiteral(value.Boolean, value.NewBoolean(true)))
+	} else if name == "count" && len(arguments) == 1 {
+		arguments[0] = b.resolveUnknown(arguments[0])
+	}
+	if tree.AggWithinGroup {
+		arguments = append(arguments, order.expressions...)
+	}
+	resolved := b.resolveFunction(name, arguments)
+	aggregate := resolved.function.Aggregate
+	isOrderedSet := aggregate != nil && aggregate.IsOrderedSet
+	if tree.AggStar && name != "count" || tree.AggWithinGroup != isOrderedSet || aggregate == nil && (tree.AggDistinct || tree.AggOrder != nil || filter != nil) ||
+		resolved.function.IsWindow && tree.Over == nil || aggregate == nil && !resolved.function.IsWindow && tree.Over != nil {
+		panic(value.Errorf(value.WrongObjectType, "the *, DISTINCT, ORDER BY, WITHIN GROUP, FILTER or OVER clauses do not fit the function %s", name))
+	}
+	refuseIf(resolved.function.Generate != nil, name+" outside FROM")
+	if resolved.function.Call != nil {
+		return b.buildExpression(resolved)
+	}
+	call := &aggregateCall{function: resolved.function, arguments: resolved.arguments, filter: filter, isDistinct: tree.AggDistinct, order: order}
+	b.addLiterals(call.arguments...)
+	if tree.Over != nil {
+		refuseIf(tree.AggDistinct || tree.AggOrder != nil, "DISTINCT, ORDER BY or WITHIN GROUP in a window function")
+		call.result = b.newSlot(name, resolved.resultType)
+		b.bindWindowCall(s, call, tree.Over)
+		if s.windowUseCount++; !s.allowsWindows || s.windowUseCount > windowCount+1 {
+			panic(value.Errorf(value.WindowingError, "the window function %s is not allowed here", name))
+		}
+		return call.result
+	}
+	if s.aggregateUseCount++; s.calls == nil || s.aggregateUseCount > aggregateCount+1 || s.windowUseCount > windowCount {
+		panic(value.Errorf(value.GroupingError, "the aggregate function %s is not allowed here", name))
+	}
+	return b.addAggregateCall(s.calls, call, resolved.resultType)
+}
+
+func (b *binder) addAggregateCall(calls *selectCalls, call *aggregateCall, resultType *value.Type) *expression {
+	reads := slotSet{}.addReads(call.listExpressions()...)
+	refuseIf(len(reads) > 0 && len(reads.intersectSet(calls.inputSlots)) == 0, "an aggregate over the columns of an outer query")
+	if call.function.Aggregate.IsOrderedSet {
+		slices.Reverse(call.arguments)
+		refuseIf(len(call.order.expressions) != 1 || call.isDistinct, "WITHIN GROUP with several columns or DISTINCT")
+		refuseIf(len(call.arguments) > 1 && !call.arguments[1].isConstant, "a percentile's fraction that depends on a column")
+		call.order.expressions = call.arguments[:1]
+	} else if call.isDistinct {
+		if slices.ContainsFunc(call.order.expressions, func(key *expression) bool { return findExpression(call.arguments, key) < 0 }) {
+			panic(value.Errorf(value.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"))
+		}
+		call.order = call.order.appendAscending(call.arguments...)
+	}
+	for _, existing := range calls.aggregates {
+		if existing.function == call.function && existing.isDistinct == call.isDistinct && existing.order.isEqualTo(call.order) &&
+			slices.EqualFunc(existing.listExpressions(), call.listExpressions(), isEqual) {
+			return existing.result
+		}
+	}
+	call.result = b.newSlot(describeAggregate(call), resultType)
+	calls.aggregates = append(calls.aggregates, call)
+	checkColumnCount(len(calls.aggregates))
+	return call.result
+}
+
+func (b *binder) bindSortKeys(list *ast.NodeList, bindKey func(ast.Node) *expression) (order sortOrder) {
+	checkColumnCount(len(getItems(list)))
+	for _, item := range getItems(list) {
+		key := item.(*ast.SortBy)
+		refuseIf(key.SortbyDir == ast.SORTBY_USING, "ORDER BY with USING")
+		isDescending := key.SortbyDir == ast.SORTBY_DESC
+		areNullsFirst := key.SortbyNulls == ast.SORTBY_NULLS_FIRST || isDescending && key.SortbyNulls != ast.SORTBY_NULLS_LAST
+		order.expressions = append(order.expressions, b.resolveUnknown(bindKey(key.Node)))
+		order.directions = append(order.directions, direction{isDescending, areNullsFirst})
+	}
+	return order
+}
+
+// resolveWindow merges definition with the named window that it refers to.
+func (c *selectCalls) resolveWindow(definition *ast.WindowDef) *ast.WindowDef {
+	if definition.Refname == "" {
+		return definition
+	}
+	named := c.namedWindows[definition.Refname]
+	if named == nil {
+		panic(value.Errorf(value.UndefinedObject, "window %q does not exist", definition.Refname))
+	}
+	hasFrame := definition.FrameOptions&ast.FRAMEOPTION_NONDEFAULT != 0
+	if definition.PartitionClause == nil && definition.OrderClause == nil && !hasFrame {
+		return named
+	}
+	if definition.PartitionClause != nil || definition.OrderClause != nil && named.OrderClause != nil || named.FrameOptions&ast.FRAMEOPTION_NONDEFAULT != 0 {
+		panic(value.Errorf(value.WindowingError, "cannot override a clause of window %q", definition.Refname))
+	}
+	merged := *definition
+	if merged.PartitionClause = named.PartitionClause; named.OrderClause != nil {
+		merged.OrderClause = named.OrderClause
+	}
+	return &merged
+}
+
+func (b *binder) bindWindowCall(s *scope, call *aggregateCall, definition *ast.WindowDef) {
+	if !s.allowsWindows {
+		return
+	}
+	definition = s.calls.resolveWindow(definition)
+	s.allowsWindows = false
+	partition := mapSlice(b.bindExpressions(s, getItems(definition.PartitionClause)), b.resolveUnknown)
+	order := b.bindSortKeys(definition.OrderClause, func(key ast.Node) *expression { return b.bindExpression(s, key) })
+	s.allowsWindows = true
+	options := definition.FrameOptions
+	refuseIf(options&(ast.FRAMEOPTION_GROUPS|ast.FRAMEOPTION_EXCLUDE_CURRENT_ROW|ast.FRAMEOPTION_EXCLUDE_GROUP|ast.FRAMEOPTION_EXCLUDE_TIES) != 0, "a frame with GROUPS or EXCLUDE")
+	bound := &windowCall{aggregateCall: call, countsRows: options&ast.FRAMEOPTION_ROWS != 0}
+	for index, offset := range []ast.Node{definition.StartOffset, definition.EndOffset} {
+		edge := &bound.edges[index]
+		edge.isUnbounded = options>>index&(ast.FRAMEOPTION_START_UNBOUNDED_PRECEDING|ast.FRAMEOPTION_START_UNBOUNDED_FOLLOWING) != 0
+		edge.isPreceding = options>>index&ast.FRAMEOPTION_START_OFFSET_PRECEDING != 0
+		if offset != nil {
+			b.bindFrameOffset(edge, b.bindExpression(s, offset), bound.countsRows, order)
+		}
+	}
+	order = sortOrder{}.appendAscending(partition...).appendOrder(order)
+	index := slices.IndexFunc(s.calls.windows, func(w *windowNode) bool { return w.partitionKeyCount == len(partition) && w.order.isEqualTo(order) })
+	if index < 0 {
+		index, s.calls.windows = len(s.calls.windows), append(s.calls.windows, &windowNode{order: order, partitionKeyCount: len(partition)})
+	}
+	s.calls.windows[index].calls = append(s.calls.windows[index].calls, bound)
+	if index >= maxDepth {
+		panic(newDepthError())
+	}
+}
+
+func (b *binder) bindFrameOffset(edge *frameEdge, offset *expression, countsRows bool, order sortOrder) {
+	refuseIf(!offset.isConstant, "a frame offset that depends on a column")
+	if countsRows {
+		edge.offset = b.assignNumber(offset, value.Int8)
+		return
+	}
+	if len(order.expressions) != 1 {
+		panic(value.Errorf(value.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"))
+	}
+	key := order.expressions[0]
+	offsetType := map[*value.Type]*value.Type{
+		value.Int4: value.Int4, value.Int8: value.Int8, value.Numeric: value.Numeric, value.Timestamp: value.IntervalType, value.Timestamptz: value.IntervalType,
+	}[key.resultType]
+	refuseIf(offsetType == nil || !slices.Contains([]*value.Type{offsetType, value.Int4, value.Unknown}, offset.resultType), "RANGE with this offset for type "+key.resultType.SQLName)
+	operator := "+"
+	if edge.isPreceding != order.directions[0].isDescending {
+		operator = "-"
+	}
+	edge.offset = b.requireType("RANGE", offset, offsetType)
+	edge.shiftKey = b.resolveCall(operator, key, edge.offset).function
+}

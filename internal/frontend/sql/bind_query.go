@@ -1,0 +1,299 @@
+package sql
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/multigres/multigres/go/common/parser/ast"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+)
+
+// maxColumnCount limits the columns, aggregates or keys of one query, as PostgreSQL does.
+const maxColumnCount = 1664
+
+func checkColumnCount(count int) {
+	if count > maxColumnCount {
+		panic(value.Errorf(value.ProgramLimitExceeded, "a query has more than %d columns, aggregates or keys", maxColumnCount))
+	}
+}
+
+// bindQuery binds a SELECT, VALUES or set operation, whose outer scope is s.
+func (b *binder) bindQuery(s *scope, tree ast.Node) relation {
+	query := b.bindUntypedQuery(s, tree)
+	for index, column := range query.columns {
+		query.columns[index].expression = b.resolveUnknown(column.expression)
+	}
+	return query
+}
+
+// bindUntypedQuery leaves a literal's type for a set operation to decide.
+func (b *binder) bindUntypedQuery(s *scope, statement ast.Node) (query relation) {
+	defer b.enterLevel()()
+	tree, isSelect := statement.(*ast.SelectStmt)
+	if !isSelect {
+		panic(newWriteError())
+	}
+	refuseIf(tree.IntoClause != nil || len(getItems(tree.LockingClause)) > 0, "SELECT with INTO or FOR UPDATE")
+	refuseIf(tree.LimitOption == ast.LIMIT_OPTION_WITH_TIES, "FETCH WITH TIES")
+	if tree.WithClause != nil {
+		s = b.bindWith(s, tree)
+	}
+	switch {
+	case tree.Op != ast.SETOP_NONE:
+		query = b.sortOutputs(b.bindSetOperation(s, tree), tree.SortClause)
+	case len(getItems(tree.ValuesLists)) > 0:
+		query = b.sortOutputs(b.bindValues(s.newChild(nil), tree.ValuesLists.Items), tree.SortClause)
+	default:
+		query = b.bindSelect(s, moveSetFunction(tree))
+	}
+	if tree.LimitCount != nil || tree.LimitOffset != nil {
+		bindCount := func(count ast.Node) *expression {
+			if count == nil {
+				return newLiteral(value.Int8, value.Null)
+			}
+			return b.assignNumber(b.bindExpression(&scope{parent: s, refusal: "LIMIT or OFFSET with a column"}, count), value.Int8)
+		}
+		query.plan = &limitNode{input: query.plan, rowLimit: rowLimit{offset: bindCount(tree.LimitOffset), count: bindCount(tree.LimitCount)}}
+	}
+	return query
+}
+
+func (b *binder) sortOutputs(query relation, clause *ast.NodeList) relation {
+	query.plan = newSort(query.plan, b.bindSortKeys(clause, func(key ast.Node) *expression {
+		output := findOutput(query.columns, key)
+		refuseIf(output == nil, "ORDER BY of UNION or VALUES with anything but an output column")
+		return output.expression
+	}))
+	return query
+}
+
+func (b *binder) bindValues(s *scope, lists []ast.Node) (query relation) {
+	rows := mapSlice(lists, func(list ast.Node) []*expression { return b.bindExpressions(s, list.(*ast.NodeList).Items) })
+	if slices.ContainsFunc(rows, func(row []*expression) bool { return len(row) != len(rows[0]) }) {
+		panic(value.Errorf(value.SyntaxError, "VALUES lists must all be the same length"))
+	}
+	checkColumnCount(len(rows[0]))
+	for columnIndex := range rows[0] {
+		for rowIndex, e := range b.unifyTypes("VALUES", mapSlice(rows, func(row []*expression) *expression { return row[columnIndex] })) {
+			rows[rowIndex][columnIndex] = e
+		}
+		query.columns = append(query.columns, b.newColumns([]Column{{fmt.Sprint("column", columnIndex+1), rows[0][columnIndex].resultType}})...)
+	}
+	query.plan = &rowsNode{name: "VALUES", outputs: query.getExpressions(), listRows: func(x *execution) [][]value.Value {
+		memory := memoryAccount{budget: x.memory}
+		defer memory.releaseAll()
+		return mapSlice(rows, func(row []*expression) []value.Value { return memory.addRow(x.appendValues(nil, row)) })
+	}}
+	return query
+}
+
+func (b *binder) bindSetOperation(s *scope, tree *ast.SelectStmt) (query relation) {
+	refuseIf(tree.Op != ast.SETOP_UNION, "INTERSECT or EXCEPT")
+	left, right := b.bindUntypedQuery(s, tree.Larg), b.bindUntypedQuery(s, tree.Rarg)
+	if len(left.columns) != len(right.columns) {
+		panic(value.Errorf(value.SyntaxError, "each UNION query must have the same number of columns"))
+	}
+	branches := [2]*projectNode{{input: left.plan}, {input: right.plan}}
+	for index, column := range left.columns {
+		pair := b.unifyTypes("UNION", []*expression{column.expression, right.columns[index].expression})
+		query.columns = append(query.columns, namedExpression{column.name, b.newSlot(column.name, pair[0].resultType)})
+		for side, branch := range branches {
+			branch.sources, branch.outputs = append(branch.sources, pair[side]), append(branch.outputs, query.columns[index].expression)
+		}
+	}
+	query.plan = &unionNode{inputs: [2]node{branches[0], branches[1]}, outputs: query.getExpressions()}
+	if !tree.All {
+		b.removeDuplicates(&query, nil)
+	}
+	return query
+}
+
+// removeDuplicates groups query by its columns, and makes the expressions of order read the groups.
+func (b *binder) removeDuplicates(query *relation, order []*expression) {
+	refuseIf(len(query.columns) == 0, "DISTINCT or UNION without a column")
+	for index, column := range query.columns {
+		query.columns[index].expression = b.resolveUnknown(column.expression)
+	}
+	group := b.newAggregateNode(query.plan, query.getExpressions(), nil)
+	for index, key := range order {
+		if findExpression(group.keys, key) < 0 {
+			panic(value.Errorf(value.InvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list"))
+		}
+		order[index] = group.keyOutputs[findExpression(group.keys, key)]
+	}
+	for index := range query.columns {
+		query.columns[index].expression = group.keyOutputs[index]
+	}
+	query.plan = group
+}
+
+// moveSetFunction returns SELECT generate_series(...) AS x as SELECT x FROM generate_series(...) AS x.
+func moveSetFunction(tree *ast.SelectStmt) *ast.SelectStmt {
+	if len(getItems(tree.FromClause)) > 0 || len(getItems(tree.TargetList)) != 1 || tree.WhereClause != nil || tree.GroupClause != nil || tree.HavingClause != nil {
+		return tree
+	}
+	target := tree.TargetList.Items[0].(*ast.ResTarget)
+	call, isCall := target.Val.(*ast.FuncCall)
+	if !isCall || call.Over != nil || call.AggFilter != nil || !slices.Contains([]string{"generate_series", "unnest"}, getSystemName(call.Funcname)) {
+		return tree
+	}
+	moved, name := *tree, cmp.Or(target.Name, getColumnName(call))
+	moved.FromClause = ast.NewNodeList(&ast.RangeFunction{Functions: ast.NewNodeList(ast.NewNodeList(call)), Alias: &ast.Alias{AliasName: name}})
+	moved.TargetList = ast.NewNodeList(ast.NewResTarget(name, ast.NewColumnRef(ast.NewString(name))))
+	return &moved
+}
+
+func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
+	s := &scope{relation: b.bindFrom(outer, getItems(tree.FromClause)), parent: outer}
+	query := relation{plan: newFilter(s.plan, b.bindClause(s, "WHERE", tree.WhereClause))}
+	calls := &selectCalls{inputSlots: s.plan.listSlots(), namedWindows: map[string]*ast.WindowDef{}}
+	for _, item := range getItems(tree.WindowClause) {
+		definition := item.(*ast.WindowDef)
+		if calls.namedWindows[definition.Name] != nil {
+			panic(value.Errorf(value.WindowingError, "window %q is already defined", definition.Name))
+		}
+		calls.namedWindows[definition.Name] = calls.resolveWindow(definition)
+	}
+	s.calls, s.allowsWindows = calls, true
+	query.columns = b.bindTargets(s, getItems(tree.TargetList))
+	bindKey := func(key ast.Node) *expression {
+		if output := findOutput(query.columns, key); output != nil {
+			output.expression = b.resolveUnknown(output.expression)
+			return output.expression
+		}
+		return b.resolveUnknown(b.bindExpression(s, key))
+	}
+	order := b.bindSortKeys(tree.SortClause, bindKey)
+	checkColumnCount(len(getItems(tree.DistinctClause)) + len(getItems(tree.GroupClause)))
+	distinctKeys := mapSlice(getItems(tree.DistinctClause), bindKey)
+	s.allowsWindows = false
+	having := b.bindClause(s, "HAVING", tree.HavingClause)
+	groupKeys := mapSlice(getItems(tree.GroupClause), func(key ast.Node) *expression {
+		if name := getBareName(key); name != "" && findColumn(s.columns, name) != nil {
+			return findColumn(s.columns, name) // Unlike in ORDER BY, an input column hides an output column.
+		}
+		return bindKey(key)
+	})
+
+	if len(groupKeys) > 0 || len(calls.aggregates) > 0 || having != nil {
+		group := b.newAggregateNode(query.plan, groupKeys, calls.aggregates)
+		readGroups := b.newGroupReader(group, calls)
+		for index := range query.columns {
+			query.columns[index].expression = readGroups(query.columns[index].expression)
+		}
+		order.expressions, distinctKeys = mapSlice(order.expressions, readGroups), mapSlice(distinctKeys, readGroups)
+		for _, window := range calls.windows {
+			window.order.expressions = mapSlice(window.order.expressions, readGroups)
+			for _, call := range window.calls {
+				call.rewriteExpressions(readGroups)
+			}
+		}
+		query.plan = newFilter(group, mapSlice(having, readGroups))
+	}
+	for _, window := range calls.windows {
+		window.input, query.plan = query.plan, window
+	}
+	if len(distinctKeys) > 0 {
+		query.plan = newDistinctOn(query.plan, distinctKeys, order)
+		return query
+	}
+	if tree.DistinctClause != nil {
+		b.removeDuplicates(&query, order.expressions)
+	}
+	query.plan = newSort(query.plan, order)
+	return query
+}
+
+func (b *binder) bindClause(s *scope, name string, tree ast.Node) []*expression {
+	conditions := splitConjunction(b.bindCondition(s, name, tree))
+	b.addLiterals(conditions...)
+	return conditions
+}
+
+// newGroupReader returns a function that rewrites an expression over the rows into one over the groups.
+func (b *binder) newGroupReader(group *aggregateNode, calls *selectCalls) func(*expression) *expression {
+	for slot := range (slotSet{}).addReads(group.keys...) {
+		isResult := func(call *aggregateCall) bool { return call.result.slot == slot }
+		if slices.ContainsFunc(calls.aggregates, isResult) {
+			panic(value.Errorf(value.GroupingError, "aggregate functions are not allowed in GROUP BY"))
+		}
+		for _, window := range calls.windows {
+			if slices.ContainsFunc(window.calls, func(call *windowCall) bool { return isResult(call.aggregateCall) }) {
+				panic(value.Errorf(value.WindowingError, "window functions are not allowed in GROUP BY"))
+			}
+		}
+	}
+	return func(e *expression) *expression {
+		return b.rewriteExpression(e, func(candidate *expression) *expression {
+			if index := findExpression(group.keys, candidate); index >= 0 {
+				return group.keyOutputs[index]
+			}
+			if candidate.operation == slotOperation && calls.inputSlots[candidate.slot] {
+				panic(value.Errorf(value.GroupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", candidate.name))
+			}
+			return nil
+		})
+	}
+}
+
+func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpression) {
+	for _, item := range targets {
+		target := item.(*ast.ResTarget)
+		if reference, isReference := target.Val.(*ast.ColumnRef); isReference {
+			if _, isStar := reference.Fields.Items[reference.Fields.Len()-1].(*ast.A_Star); isStar {
+				columns = append(columns, expandStar(s, getNames(ast.NewNodeList(reference.Fields.Items[:reference.Fields.Len()-1]...)))...)
+				checkColumnCount(len(columns))
+				continue
+			}
+		}
+		bound := b.bindExpression(s, target.Val)
+		b.addLiterals(bound)
+		columns = append(columns, namedExpression{cmp.Or(target.Name, getColumnName(target.Val)), bound})
+		checkColumnCount(len(columns))
+	}
+	return columns
+}
+
+func expandStar(s *scope, qualifiers []string) []namedExpression {
+	refuseIf(len(qualifiers) > 1, "* that is qualified by a schema")
+	switch {
+	case s.tables == nil:
+		panic(value.Errorf(value.SyntaxError, "SELECT * with no tables specified is not valid"))
+	case len(qualifiers) == 0:
+		return s.columns
+	case s.tables[qualifiers[0]] == nil:
+		panic(value.Errorf(value.UndefinedTable, "missing FROM-clause entry for table %q", qualifiers[0]))
+	}
+	return s.tables[qualifiers[0]]
+}
+
+// getBareName returns "" unless tree is a name without a qualifier.
+func getBareName(tree ast.Node) string {
+	if reference, isReference := removeParentheses(tree).(*ast.ColumnRef); isReference && reference.Fields.Len() == 1 {
+		return getNames(reference.Fields)[0]
+	}
+	return ""
+}
+
+// findOutput returns the column that a key of ORDER BY, GROUP BY or DISTINCT ON names by its position or name, or nil.
+func findOutput(columns []namedExpression, key ast.Node) (found *namedExpression) {
+	if _, isConstant := removeParentheses(key).(*ast.A_Const); isConstant || getNumberText(key) != "" {
+		position, err := strconv.Atoi(getNumberText(key))
+		if err != nil || position < 1 || position > len(columns) {
+			panic(value.Errorf(value.InvalidColumnReference, "a constant in ORDER BY, GROUP BY or DISTINCT ON must be a position from 1 to %d", len(columns)))
+		}
+		return &columns[position-1]
+	}
+	name := getBareName(key)
+	for index, column := range columns {
+		if column.name == name && found == nil {
+			found = &columns[index]
+		} else if column.name == name && !isEqual(found.expression, column.expression) {
+			panic(value.Errorf(value.AmbiguousColumn, "the output column %q is ambiguous", name))
+		}
+	}
+	return found
+}

@@ -1,0 +1,152 @@
+package sql
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+// loadTable leaves the first writes in a compacted file, later ones in a second file, and the last in the memtable.
+func loadTable(t *testing.T, cluster *client.Client, name string, table *testTable) {
+	ctx, handle := t.Context(), cluster.Table(name)
+	spec := client.TableSpec{Name: name, Families: []client.Family{{Name: testFamily, MaxVersions: 3}}, Attributes: map[string][]byte{schema.Attribute: []byte(table.schema.GetEncoding())}}
+	if name == "readings" {
+		spec.SplitKeys = [][]byte{[]byte("0000000003#"), []byte("0000000010#1792900800"), []byte("0000000042#1792890000")}
+	}
+	require.NoError(t, cluster.CreateTable(ctx, spec))
+	for index, write := range table.writes {
+		mutation := client.NewMutation([]byte(write.key))
+		if write.row == nil {
+			mutation.DeleteRow()
+		} else {
+			mutation.Set(testFamily, "outside the schema", nil) // A row of NULLs needs a cell.
+		}
+		for index, field := range write.row {
+			if column := &table.schema.Columns[index]; column.KeyIndex < 0 && field.IsNull() {
+				mutation.DeleteColumn(testFamily, column.Name)
+			} else if column.KeyIndex < 0 {
+				mutation.Set(testFamily, column.Name, column.AppendCell(nil, field))
+			}
+		}
+		_, err := handle.Mutate(ctx, mutation)
+		require.NoError(t, err)
+		if index == len(table.writes)*80/100 {
+			require.NoError(t, handle.Compact(ctx))
+		} else if index == len(table.writes)*95/100 {
+			require.NoError(t, handle.Flush(ctx))
+		}
+	}
+}
+
+func runCluster(t *testing.T, seed uint64, tables map[string]*testTable, run func(*testing.T, *memcluster.Cluster, *client.Client, *Session)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 5, Seed: seed})
+		clusterClient := cluster.OpenClient()
+		for _, name := range slices.Sorted(maps.Keys(tables)) {
+			loadTable(t, clusterClient, name, tables[name])
+		}
+		run(t, cluster, clusterClient, NewEngine(Options{}).NewSession(SessionOptions{Database: NewDatabase(cluster.OpenClient())}))
+	})
+}
+
+func TestClusterEqualsPostgres(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1500, func(t *testing.T, seed uint64, tables map[string]*testTable, cases []testCase) {
+		runCluster(t, seed, tables, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
+			checkCases(t, session, cases)
+			session.disablesPushdown = true
+			checkCases(t, session, cases[:len(cases)/2])
+		})
+	})
+}
+
+func TestClusterEqualsPostgresDuringFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1000, func(t *testing.T, seed uint64, tables map[string]*testTable, cases []testCase) {
+		runCluster(t, seed, tables, func(t *testing.T, cluster *memcluster.Cluster, clusterClient *client.Client, session *Session) {
+			random, readings := rand.New(rand.NewPCG(seed, 3)), clusterClient.Table("readings")
+			var queries sync.WaitGroup
+			var isDone atomic.Bool
+			queries.Go(func() {
+				defer isDone.Store(true)
+				checkCases(t, session, cases)
+			})
+			actions := map[string]func(context.Context, []byte) error{
+				"split": readings.SplitRegion, "merge": readings.MergeRegion,
+				"move": func(ctx context.Context, key []byte) error { return readings.MoveRegion(ctx, key, "") },
+				"kill": func(_ context.Context, key []byte) error {
+					owner := cluster.FindOwner("readings", key)
+					cluster.KillServer(owner)
+					time.Sleep(time.Second)
+					cluster.StartServer(owner)
+					return nil
+				},
+			}
+			counts := map[string]int{}
+			for index := 0; !isDone.Load(); index++ {
+				name := []string{"split", "move", "split", "move", "merge", "move", "merge", "kill"}[index%8]
+				// A refusal, as of a merge of the last region, changes nothing.
+				if actions[name](t.Context(), []byte(pickItem(random, tables["readings"].writes...).key)) == nil && !isDone.Load() {
+					counts[name]++
+				}
+				time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+			}
+			queries.Wait()
+			t.Log(counts)
+			require.Len(t, counts, len(actions), "each kind of fault must happen during the queries")
+		})
+	})
+}
+
+func TestPreparedStatementFollowsTheSchema(t *testing.T) {
+	runCluster(t, 1, map[string]*testTable{"feeders": generateTables(1)["feeders"]}, func(t *testing.T, _ *memcluster.Cluster, clusterClient *client.Client, session *Session) {
+		setColumns := func(columns string) {
+			changed, err := schema.Parse(schema.Definition{Key: "{feeder_id}", Columns: columns, Family: testFamily})
+			require.NoError(t, err)
+			require.NoError(t, clusterClient.Table("feeders").Alter(t.Context(), client.TableChange{SetAttributes: map[string][]byte{schema.Attribute: []byte(changed.GetEncoding())}}))
+		}
+		statement := prepareQuery(t, session, "SELECT name FROM feeders WHERE feeder_id = 7")
+		readName := func() (name value.Value, err error) {
+			_, err = statement.Execute(t.Context(), nil, func(row []value.Value) error {
+				name = row[0]
+				return nil
+			})
+			return name, err
+		}
+		name, err := readName()
+		require.NoError(t, err)
+		require.False(t, name.IsNull())
+
+		setColumns("feeder_id bigint, name text in m:absent")
+		name, err = readName()
+		require.NoError(t, err)
+		require.True(t, name.IsNull())
+
+		setColumns("feeder_id bigint, name bytea, added text")
+		require.Equal(t, []string{"0"}, runQuery(t.Context(), session, "SELECT count(added) FROM feeders").rows)
+		_, err = readName()
+		require.ErrorContains(t, err, "cached plan must not change result type")
+
+		setColumns("feeder_id bigint, name bigint")
+		time.Sleep(schemaLifetime)
+		actual := runQuery(t.Context(), session, "SELECT sum(name) FROM feeders WHERE feeder_id = 7")
+		require.Equal(t, value.DataException, actual.errorCode)
+		require.Contains(t, actual.errorMessage, `row "7"`)
+
+		require.NoError(t, clusterClient.Table("feeders").Drop(t.Context()))
+		require.Equal(t, value.UndefinedTable, runQuery(t.Context(), session, "SELECT * FROM feeders").errorCode)
+	})
+}

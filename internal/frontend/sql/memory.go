@@ -1,0 +1,62 @@
+package sql
+
+import (
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+)
+
+const (
+	// memoryGrantBytes is how much of the engine's budget a statement takes at a time.
+	memoryGrantBytes = 256 << 10
+	// rowOverheadBytes covers a row's entry in a slice or a map, and their unused capacity.
+	rowOverheadBytes = 64
+)
+
+// A memoryBudget counts the rows that one execution holds.
+type memoryBudget struct {
+	engine                  *Engine
+	usedBytes, grantedBytes int64
+}
+
+func (m *memoryBudget) reserveBytes(byteCount int) {
+	if m.usedBytes += int64(byteCount); m.usedBytes > m.grantedBytes {
+		m.growGrant()
+	}
+}
+
+func (m *memoryBudget) growGrant() {
+	options, growth := &m.engine.options, m.usedBytes-m.grantedBytes+memoryGrantBytes
+	if m.usedBytes > options.StatementMemoryBytes {
+		panic(value.Errorf(value.OutOfMemory, "the statement needs more than its %d MiB of memory to sort, group or join; narrow its WHERE clause or add LIMIT",
+			options.StatementMemoryBytes>>20))
+	}
+	m.grantedBytes += growth
+	if m.engine.grantedBytes.Add(growth) > options.TotalMemoryBytes {
+		panic(value.Errorf(value.OutOfMemory, "the running statements need more than their %d MiB of memory together; try again later", options.TotalMemoryBytes>>20))
+	}
+}
+
+func (m *memoryBudget) releaseBytes(byteCount int) { m.usedBytes -= int64(byteCount) }
+
+func (m *memoryBudget) returnGrant() { m.engine.grantedBytes.Add(-m.grantedBytes) }
+
+// A memoryAccount is the part of a budget that one run of a plan node holds.
+type memoryAccount struct {
+	budget    *memoryBudget
+	byteCount int
+}
+
+func (a *memoryAccount) addBytes(byteCount int) {
+	a.byteCount += byteCount
+	a.budget.reserveBytes(byteCount)
+}
+
+// addRow returns row.
+func (a *memoryAccount) addRow(row []value.Value) []value.Value {
+	a.addBytes(rowOverheadBytes + value.CountBytes(row...))
+	return row
+}
+
+func (a *memoryAccount) releaseAll() {
+	a.budget.releaseBytes(a.byteCount)
+	a.byteCount = 0
+}

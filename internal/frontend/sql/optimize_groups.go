@@ -1,0 +1,241 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+)
+
+// A groupPlanner moves an aggregation to the servers, also below filters and joins. The servers
+// group by everything of the scan that a key, a condition or a join reads. All rows of such a
+// partial group then take the same way through the plan, so one row can stand for them.
+type groupPlanner struct {
+	*builder
+	scan      *scanNode
+	scanSlots slotSet
+	groups    scanGroups
+	// sources holds the expression of each of groups.keys.
+	sources    []*expression
+	termBudget int
+	// isNullable says that an outer join adds rows without a partial group.
+	isNullable bool
+	hasFailed  bool
+}
+
+func (n *aggregateNode) pushPartialGroups(b *builder) {
+	if n.skipToExtremes() {
+		return
+	}
+	p := &groupPlanner{builder: b, termBudget: schema.MaxColumnCount}
+	var conditions []*expression
+	var lastJoin *joinNode
+	for input := n.input; p.scan == nil; {
+		switch step := input.(type) {
+		case *scanNode:
+			p.scan, p.scanSlots = step, step.listSlots()
+		case *filterNode:
+			conditions, input, lastJoin = append(conditions, step.conditions...), step.input, nil
+		case *joinNode:
+			if lastJoin != nil {
+				conditions = append(conditions, lastJoin.keys[probeSide]...)
+			}
+			conditions, input, lastJoin = append(conditions, step.conditions...), step.inputs[probeSide], step
+			p.isNullable = p.isNullable || step.isPreserved[buildSide]
+			if _, isFilter := input.(*filterNode); isFilter {
+				conditions, lastJoin = append(conditions, step.keys[probeSide]...), nil
+			}
+		default:
+			return
+		}
+	}
+	p.requireColumns(conditions...)
+	keys := mapSlice(n.keys, p.rewriteKey)
+	calls := mapSlice(n.calls, p.rewriteCall)
+	if lastJoin != nil {
+		keyCount := len(p.groups.keys)
+		p.requireColumns(lastJoin.keys[probeSide]...)
+		if len(p.groups.keys) == keyCount || !p.canScanByClass(lastJoin) {
+			lastJoin = nil
+		}
+	}
+	if len(p.groups.aggregates) == 0 {
+		p.addAggregate(aggregate.FunctionCountRows, 0, nil, value.Int8)
+	}
+	// With the whole row key in the group key, each row would be a group.
+	isRowKey := !slices.ContainsFunc(p.scan.schema.KeyParts, func(part schema.KeyPart) bool { return findExpression(p.sources, p.scan.columns[part.Column]) < 0 })
+	if p.hasFailed || p.termBudget < 0 || p.scan.disablesPushdown || p.scan.isOrdered || isRowKey && lastJoin == nil {
+		return
+	}
+	n.keys, n.calls, p.scan.groups = keys, calls, &p.groups
+	if lastJoin != nil {
+		lastJoin.classScan = p.scan
+	}
+}
+
+// canScanByClass reports whether the keys of join become key ranges, and nothing else decides a match.
+func (p *groupPlanner) canScanByClass(join *joinNode) bool {
+	return join.isPreserved == [2]bool{} && len(join.conditions) == 0 && len(join.keySets) == 1 && isEqual(join.keys[probeSide][0], p.scan.getKeyColumn(0)) &&
+		slices.ContainsFunc(p.scan.predicates, func(predicate serverPredicate) bool {
+			return slices.Contains(predicate.condition.arguments, join.keySets[0])
+		})
+}
+
+// addKey returns the slot of a group key on the servers.
+func (p *groupPlanner) addKey(operand serverOperand) *expression {
+	source := operand.output
+	if index := findExpression(p.sources, source); index >= 0 {
+		return p.groups.keys[index].output
+	}
+	if source.operation != slotOperation {
+		operand.output = p.newSlot(describeExpression(nil, source), source.resultType)
+	}
+	p.termBudget--
+	p.sources, p.groups.keys = append(p.sources, source), append(p.groups.keys, operand)
+	return operand.output
+}
+
+// requireColumns adds the columns that expressions read as keys. A function could tell 1.0 from 1.00, which share a group.
+func (p *groupPlanner) requireColumns(expressions ...*expression) {
+	reads := slotSet{}.addReads(expressions...)
+	for _, column := range p.scan.columns {
+		if reads[column.slot] {
+			p.hasFailed = p.hasFailed || !hasExactEquality(column.resultType)
+			p.addKey(*p.scan.compileOperand(column))
+		}
+	}
+}
+
+// rewriteKey returns key over the servers' group keys.
+func (p *groupPlanner) rewriteKey(key *expression) *expression {
+	return p.rewriteExpression(key, func(e *expression) *expression {
+		operand := p.scan.compileOperand(e)
+		if operand == nil {
+			return nil
+		}
+		p.hasFailed = p.hasFailed || e != key && (operand.storedType == schema.TypeNumeric || operand.storedType == schema.TypeDouble)
+		return p.addKey(*operand)
+	})
+}
+
+var partialNames = []string{aggregate.FunctionCount: "count", aggregate.FunctionSum: "sum", aggregate.FunctionMin: "min", aggregate.FunctionMax: "max"}
+
+func (p *groupPlanner) addAggregate(partial aggregate.Function, column int, filter *serverPredicate, resultType *value.Type) *expression {
+	for _, existing := range p.groups.aggregates {
+		if existing.function == partial && existing.column == column && (existing.filter == filter ||
+			existing.filter != nil && filter != nil && isEqual(existing.filter.condition, filter.condition)) {
+			return existing.output
+		}
+	}
+	p.termBudget--
+	name := "count(*)"
+	if partial != aggregate.FunctionCountRows {
+		name = partialNames[partial] + "(" + p.scan.columns[column].name + ")"
+	}
+	if filter != nil {
+		name += " FILTER (WHERE " + describeExpression(nil, filter.condition) + ")"
+	}
+	p.groups.aggregates = append(p.groups.aggregates, serverAggregate{partial, column, filter, p.newSlot(name, resultType)})
+	return p.groups.aggregates[len(p.groups.aggregates)-1].output
+}
+
+// rewriteCall returns a call that combines partial groups.
+func (p *groupPlanner) rewriteCall(original *aggregateCall) *aggregateCall {
+	call, name := *original, original.function.Name
+	column := p.scan.findColumn(call.arguments[0])
+	isExtreme := name == "min" || name == "max"
+	if call.isDistinct || isExtreme && column < 0 || name == "bool_and" || name == "bool_or" {
+		call.rewriteExpressions(p.rewriteKey) // The number of equal rows does not matter.
+		return &call
+	}
+	// A filter on the servers would not apply to the rows that an outer join adds, unless their argument is NULL,
+	// and would not keep a computed argument from failing on the other rows.
+	var filter *serverPredicate
+	if call.filter != nil && (column >= 0 || !call.arguments[0].readsAny(p.scanSlots) && !p.isNullable) && len(p.listOtherSlots(call.filter)) == 0 {
+		filter = p.scan.compilePredicate(call.filter, &p.termBudget)
+	}
+	if filter != nil {
+		call.filter = nil
+	} else if call.filter != nil {
+		call.filter = p.rewriteKey(call.filter)
+	}
+	switch argumentType := call.arguments[0].resultType; {
+	case name == "count" && column < 0:
+		call.arguments, call.rowCount = mapSlice(call.arguments, p.rewriteKey), p.countRows(filter)
+	case name == "sum" && column < 0 && argumentType.Category == value.NumericCategory && argumentType != value.Float8:
+		call.arguments = []*expression{p.convertNumber(p.rewriteSum(call.arguments[0], filter), call.result.resultType)}
+	case name == "count":
+		call.rowCount = p.addAggregate(aggregate.FunctionCount, column, filter, value.Int8)
+		call.arguments = []*expression{call.rowCount}
+	case column >= 0 && (isExtreme || name == "sum" || name == "avg"):
+		partial := aggregate.FunctionSum
+		if isExtreme {
+			partial = aggregate.Function(slices.Index(partialNames, name))
+		}
+		if call.arguments = []*expression{p.addAggregate(partial, column, filter, call.result.resultType)}; name == "avg" {
+			call.rowCount = p.addAggregate(aggregate.FunctionCount, column, filter, value.Int8)
+		}
+	default:
+		p.hasFailed = true
+	}
+	call.order = sortOrder{}
+	return &call
+}
+
+// countRows returns the number of rows that a partial group, or a row that an outer join adds, stands for.
+func (p *groupPlanner) countRows(filter *serverPredicate) *expression {
+	return p.newOperation(coalesceOperation, value.Int8, p.addAggregate(aggregate.FunctionCountRows, 0, filter, value.Int8), newLiteral(value.Int8, value.NewInteger(1)))
+}
+
+func (p *groupPlanner) convertNumber(e *expression, target *value.Type) *expression {
+	if e.resultType == target {
+		return e
+	}
+	return p.newCall(function.FindCast(e.resultType, target), e)
+}
+
+// rewriteSum returns the sum of e over a partial group, as a numeric. A price or a condition of CASE
+// becomes part of the group's key, so that sum(kwh * price) is price * sum(kwh) for each group.
+func (p *groupPlanner) rewriteSum(e *expression, filter *serverPredicate) *expression {
+	multiply, _, _ := function.Resolve("*", []*value.Type{value.Numeric, value.Numeric})
+	if operand := p.scan.compileOperand(e); operand != nil && operand.Function == aggregate.TimeIdentity {
+		return p.addAggregate(aggregate.FunctionSum, operand.Column, filter, value.Numeric)
+	}
+	for index := 0; index < 2 && e.isCallOf("*") && e.resultType == value.Numeric; index++ {
+		if !p.readsInexactColumn(e.arguments[1-index]) {
+			return p.newCall(multiply, p.rewriteSum(e.arguments[index], filter), p.rewriteKey(e.arguments[1-index]))
+		}
+	}
+	if e.operation == caseOperation && p.readsInexactColumn(e) {
+		arguments := slices.Clone(e.arguments)
+		for index, argument := range arguments {
+			if index%2 == 0 && index < len(arguments)-1 {
+				arguments[index] = p.rewriteKey(argument)
+			} else {
+				arguments[index] = p.rewriteSum(argument, filter)
+			}
+		}
+		return p.newOperation(caseOperation, value.Numeric, arguments...)
+	}
+	// Without a row that passes filter, the sum is NULL.
+	count := p.countRows(filter)
+	isNonempty, _, _ := function.Resolve(">", []*value.Type{value.Int8, value.Int8})
+	return p.newOperation(caseOperation, value.Numeric, p.newCall(isNonempty, count, newLiteral(value.Int8, value.NewInteger(0))),
+		p.newCall(multiply, p.convertNumber(p.rewriteKey(e), value.Numeric), p.convertNumber(count, value.Numeric)), newLiteral(value.Numeric, value.Null))
+}
+
+func (p *groupPlanner) readsInexactColumn(e *expression) bool {
+	reads := slotSet{}.addReads(e)
+	return slices.ContainsFunc(p.scan.columns, func(column *expression) bool { return reads[column.slot] && !hasExactEquality(column.resultType) })
+}
+
+// listOtherSlots returns the slots that e reads from outside the scan.
+func (p *groupPlanner) listOtherSlots(e *expression) slotSet {
+	reads := slotSet{}.addReads(e)
+	for slot := range p.scanSlots {
+		delete(reads, slot)
+	}
+	return reads
+}

@@ -1,0 +1,136 @@
+package sql
+
+import (
+	"math"
+	"slices"
+)
+
+// pushConditions also chooses the build side, and restricts the probe side to its keys.
+func (n *joinNode) pushConditions(b *builder, conditions []*expression) node {
+	slots := [2]slotSet{n.inputs[0].listSlots(), n.inputs[1].listSlots()}
+	b.countWork(len(slots[0]) + len(slots[1]) + len(conditions))
+	var pushed [2][]*expression
+	for side := range 2 {
+		// No row that the other side's preservation adds can pass a condition that rejects this side's NULLs.
+		if slices.ContainsFunc(conditions, func(condition *expression) bool { return rejectsNulls(condition, slots[side]) }) {
+			n.isPreserved[1-side] = false
+		}
+	}
+	if n.isPreserved == [2]bool{} {
+		n.conditions, conditions = slices.Concat(n.conditions, conditions), nil
+	}
+	for side := range 2 {
+		readsOneSide := func(condition *expression) bool { return !condition.readsAny(slots[1-side]) }
+		if !n.isPreserved[side] {
+			pushed[side], n.conditions = partitionConditions(n.conditions, readsOneSide)
+		}
+		if n.isPreserved[side] && !n.isPreserved[1-side] {
+			pushed[side], conditions = partitionConditions(conditions, readsOneSide)
+		}
+	}
+	n.extractKeys(slots)
+	derived := [2][]*expression{n.deriveConditions(b, 0, pushed[1]), n.deriveConditions(b, 1, pushed[0])}
+	estimateSide := func(side int) float64 { return estimateRowCount(n.inputs[side]) / float64(1+len(pushed[side])) }
+	if estimateSide(probeSide) < estimateSide(buildSide) {
+		slices.Reverse(n.inputs[:])
+		slices.Reverse(n.isPreserved[:])
+		slices.Reverse(n.keys[:])
+		slices.Reverse(pushed[:])
+		slices.Reverse(derived[:])
+	}
+	if !n.isPreserved[probeSide] {
+		for _, key := range n.keys[probeSide] {
+			n.keySets = append(n.keySets, b.newSlot("the join's keys", key.resultType.Array))
+			if key.operation == slotOperation {
+				derived[probeSide] = append(derived[probeSide], b.newCondition(inOperation, key, n.keySets[len(n.keySets)-1]))
+			}
+		}
+	}
+	for side, input := range n.inputs {
+		n.inputs[side] = input.pushConditions(b, slices.Concat(pushed[side], derived[side]))
+	}
+	return newFilter(n, conditions)
+}
+
+// rejectsNulls reports whether condition cannot be true if all of slots are NULL.
+func rejectsNulls(condition *expression, slots slotSet) bool {
+	if condition.operation == notOperation && condition.arguments[0].operation == isNullOperation {
+		return propagatesNull(condition.arguments[0].arguments[0], slots)
+	}
+	if condition.operation == inOperation {
+		return propagatesNull(condition.arguments[0], slots)
+	}
+	return propagatesNull(condition, slots)
+}
+
+func propagatesNull(e *expression, slots slotSet) bool {
+	if e.isConstant || e.operation == slotOperation {
+		return e.readsAny(slots)
+	}
+	return (e.operation == notOperation || e.operation == callOperation && !e.function.AcceptsNulls) &&
+		slices.ContainsFunc(e.arguments, func(argument *expression) bool { return propagatesNull(argument, slots) })
+}
+
+func (n *joinNode) extractKeys(slots [2]slotSet) {
+	n.conditions = slices.DeleteFunc(n.conditions, func(condition *expression) bool {
+		for first := 0; first < 2 && condition.isCallOf("="); first++ {
+			left, right := condition.arguments[first], condition.arguments[1-first]
+			if left.readsAny(slots[0]) && !left.readsAny(slots[1]) && right.readsAny(slots[1]) && !right.readsAny(slots[0]) {
+				n.keys[0], n.keys[1] = append(n.keys[0], left), append(n.keys[1], right)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// deriveConditions returns what the other side's conditions on its keys imply for the keys of side.
+func (n *joinNode) deriveConditions(b *builder, side int, otherConditions []*expression) (derived []*expression) {
+	if n.isPreserved[side] {
+		return nil
+	}
+	for index, key := range n.keys[side] {
+		if key.operation == slotOperation {
+			selected, _ := partitionConditions(otherConditions, func(condition *expression) bool { return comparesWithConstants(condition, n.keys[1-side][index]) })
+			derived = append(derived, b.substituteExpressions(selected, n.keys[1-side][index:index+1], []*expression{key})...)
+		}
+	}
+	return derived
+}
+
+// comparesWithConstants reports whether condition only compares operand with constants, so that it cannot fail on any value.
+func comparesWithConstants(condition, operand *expression) bool {
+	if condition.operation == andOperation || condition.operation == orOperation {
+		return !slices.ContainsFunc(condition.arguments, func(argument *expression) bool { return !comparesWithConstants(argument, operand) })
+	}
+	index := findExpression(condition.arguments, operand)
+	return (condition.isComparison() || condition.operation == inOperation) && index >= 0 && condition.arguments[1-index].isConstant
+}
+
+// estimateRowCount only ranks the sides of a join. There are no statistics, so a table counts as
+// larger the more parts its key has, as readings are to meters.
+func estimateRowCount(plan node) float64 {
+	switch plan := plan.(type) {
+	case *scanNode:
+		return math.Pow(1000, float64(len(plan.schema.KeyParts)))
+	case *filterNode:
+		return estimateRowCount(plan.input) / 2
+	case *projectNode:
+		return estimateRowCount(plan.input)
+	case *sortNode:
+		return estimateRowCount(plan.input)
+	case *windowNode:
+		return estimateRowCount(plan.input)
+	case *distinctOnNode:
+		return estimateRowCount(plan.input) / 100
+	case *aggregateNode:
+		return min(estimateRowCount(plan.input), math.Pow(2000, float64(len(plan.keys))))
+	case *lateralNode:
+		return estimateRowCount(plan.outer)
+	case *joinNode:
+		return max(estimateRowCount(plan.inputs[0]), estimateRowCount(plan.inputs[1]))
+	case *unionNode:
+		return estimateRowCount(plan.inputs[0]) + estimateRowCount(plan.inputs[1])
+	}
+	return 100
+}

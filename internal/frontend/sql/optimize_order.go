@@ -1,0 +1,112 @@
+package sql
+
+import (
+	"slices"
+)
+
+// findColumn returns the index of the table's column that e reads, or -1 if e is anything else.
+func (n *scanNode) findColumn(e *expression) int {
+	if e.operation != slotOperation {
+		return -1
+	}
+	return findExpression(n.columns, e)
+}
+
+func (n *scanNode) getKeyColumn(partIndex int) *expression {
+	return n.columns[n.schema.KeyParts[partIndex].Column]
+}
+
+// listFixedColumns returns the columns that a predicate equates with one value.
+func (n *scanNode) listFixedColumns() (fixed []*expression) {
+	for _, predicate := range n.predicates {
+		if predicate.condition.isCallOf("=") {
+			fixed = append(fixed, predicate.condition.arguments...)
+		}
+	}
+	return fixed
+}
+
+// findKeyDirection reports whether key order, or its reverse, is order among rows that agree in the columns fixed.
+// If order does not tell the two apart, isReverse is the scan's current direction.
+func (n *scanNode) findKeyDirection(order sortOrder, fixed []*expression) (isReverse, isKeyOrder bool) {
+	isReverse, hasDirection, partIndex := n.isReverse, n.isOrdered, 0
+	for index, key := range order.expressions {
+		for partIndex < len(n.schema.KeyParts) && findExpression(fixed, n.getKeyColumn(partIndex)) >= 0 {
+			partIndex++
+		}
+		if partIndex == len(n.schema.KeyParts) {
+			break
+		}
+		if findExpression(fixed, key) >= 0 {
+			continue
+		}
+		isDescending := order.directions[index].isDescending
+		if !isEqual(key, n.getKeyColumn(partIndex)) || !n.schema.KeyParts[partIndex].IsOrdered || hasDirection && isDescending != isReverse {
+			return false, false
+		}
+		isReverse, hasDirection, fixed = isDescending, true, append(fixed, key)
+	}
+	return isReverse, !n.disablesPushdown && n.groups == nil
+}
+
+// provideOrder reports whether the scan now returns its rows in order.
+func (n *scanNode) provideOrder(order sortOrder) bool {
+	isReverse, isKeyOrder := n.findKeyDirection(order, n.listFixedColumns())
+	if isKeyOrder {
+		n.isOrdered, n.isReverse = true, isReverse
+	}
+	return isKeyOrder
+}
+
+// keepFirstOfEach has the servers drop rows that are not the first in order among those with
+// equal keys, if keys are parts of a prefix of the row key. The consumer must drop the rest.
+func (n *scanNode) keepFirstOfEach(keys []*expression, order sortOrder) bool {
+	fixed := n.listFixedColumns()
+	partCount := 0
+	for _, key := range keys {
+		if column := n.findColumn(key); column >= 0 && n.schema.Columns[column].KeyIndex >= 0 {
+			partCount = max(partCount, n.schema.Columns[column].KeyIndex+1)
+		} else {
+			return false
+		}
+	}
+	for partIndex := range partCount {
+		fixed = append(fixed, n.getKeyColumn(partIndex))
+	}
+	isReverse, isKeyOrder := n.findKeyDirection(order, fixed)
+	if !isKeyOrder || partCount == 0 || partCount == len(n.schema.KeyParts) {
+		return false
+	}
+	n.prefixPartCount, n.isReverse = partCount, isReverse
+	return true
+}
+
+// skipToExtremes has the servers read one row of each key prefix, if the groups only need
+// the distinct prefixes, or the minimum or maximum of the next key part.
+func (n *aggregateNode) skipToExtremes() bool {
+	scan, isScan := n.input.(*scanNode)
+	if !isScan {
+		return false
+	}
+	cellSlots := scan.listSlots()
+	for partIndex := range scan.schema.KeyParts {
+		delete(cellSlots, scan.getKeyColumn(partIndex).slot)
+	}
+	if slices.ContainsFunc(scan.predicates, func(predicate serverPredicate) bool { return predicate.condition.readsAny(cellSlots) }) {
+		return false // Most prefixes may have no matching row, and groups are computed on all regions at once.
+	}
+	if len(n.calls) == 0 {
+		return scan.keepFirstOfEach(n.keys, sortOrder{})
+	}
+	call := n.calls[0]
+	column := scan.findColumn(call.arguments[0])
+	if len(n.calls) > 1 || call.filter != nil || call.function.Name != "min" && call.function.Name != "max" || column < 0 || scan.schema.Columns[column].KeyIndex < 1 {
+		return false
+	}
+	var prefix []*expression
+	for partIndex := range scan.schema.Columns[column].KeyIndex {
+		prefix = append(prefix, scan.getKeyColumn(partIndex))
+	}
+	return !slices.ContainsFunc(n.keys, func(key *expression) bool { return findExpression(prefix, key) < 0 }) &&
+		scan.keepFirstOfEach(prefix, sortOrder{call.arguments, []direction{{isDescending: call.function.Name == "max"}}})
+}

@@ -1,0 +1,168 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/multigres/multigres/go/common/parser"
+	"github.com/multigres/multigres/go/common/parser/ast"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+)
+
+const (
+	// MaxStatementBytes limits the text of one call of Parse.
+	MaxStatementBytes = 1 << 20
+	// maxDepth limits the nesting of expressions and queries, and with it every recursion.
+	maxDepth = 1000
+	// maxPendingTokenCount bounds the parser's stack, whose entries are large.
+	maxPendingTokenCount = 10 * maxDepth
+)
+
+// ParsedStatement is the syntax tree of one statement. Sessions may share it.
+type ParsedStatement struct{ tree ast.Node }
+
+// Parse returns the statements of text: none if it has only comments.
+func Parse(text string) (statements []ParsedStatement, err error) {
+	defer value.RecoverError(&err)
+	if len(text) > MaxStatementBytes {
+		return nil, value.Errorf(value.ProgramLimitExceeded, "the statement has %d bytes, and the limit is %d", len(text), MaxStatementBytes)
+	}
+	value.Text.Parse(nil, text)
+	defer func() {
+		// Some rules of the grammar assert the type of a node, and fail on rare input.
+		if recovered := recover(); recovered != nil {
+			if _, isReported := recovered.(*value.Error); !isReported {
+				recovered = value.Unsupportedf("this syntax")
+			}
+			panic(recovered)
+		}
+	}()
+	checkTokens(text)
+	trees, err := parser.ParseSQL(text)
+	if err != nil {
+		return nil, value.Errorf(value.SyntaxError, "%.300s", err)
+	}
+	for _, tree := range trees {
+		statements = append(statements, ParsedStatement{tree})
+	}
+	return statements, nil
+}
+
+func newDepthError() *value.Error {
+	return value.Errorf(value.StatementTooComplex, "the statement is nested more than %d levels deep", maxDepth)
+}
+
+// A nesting is an open parenthesis, bracket or CASE.
+type nesting struct {
+	// previousToken precedes it, and firstToken is the first one inside that is no parenthesis.
+	previousToken, firstToken int
+	// pendingCount is that of checkTokens at its start.
+	pendingCount        int
+	isInBetween, hasFor bool
+}
+
+// checkTokens limits the nesting before the parser runs, and refuses the forms for which
+// the parser builds a tree with another meaning; see journal/sql-engine.md.
+func checkTokens(text string) {
+	lexer := parser.NewLexer(text)
+	nestings := []nesting{{}}
+	var closed nesting
+	pendingCount, joinCount := 0, 0
+	for previous, token := int(';'), lexer.NextToken(); token != nil && token.Type != parser.EOF && !lexer.HasErrors(); previous, token = token.Type, lexer.NextToken() {
+		for index := len(nestings) - 1; index > 0 && nestings[index].firstToken == 0 && token.Type != '('; index-- {
+			nestings[index].firstToken = token.Type
+		}
+		current := &nestings[len(nestings)-1]
+		pendingCount++
+		switch token.Type {
+		case '(', '[', parser.CASE:
+			if previous == parser.FLOAT_P {
+				panic(value.Unsupportedf("float(precision)"))
+			}
+			nestings = append(nestings, nesting{previousToken: previous, pendingCount: pendingCount})
+		case ')', ']', parser.END_P:
+			if len(nestings) > 1 && (token.Type != parser.END_P || previous != '.' && previous != parser.AS) {
+				closed, pendingCount, nestings = *current, current.pendingCount, nestings[:len(nestings)-1]
+			}
+		case parser.BETWEEN:
+			current.isInBetween = true
+		case ',', ';', parser.AND, parser.OR, parser.WHEN, parser.UNION:
+			if !current.isInBetween {
+				pendingCount = current.pendingCount
+			}
+			current.isInBetween = false
+		case parser.JOIN:
+			joinCount++
+		case parser.FOR:
+			current.hasFor = true
+		case parser.FROM:
+			if current.hasFor && current.previousToken == parser.SUBSTRING {
+				panic(value.Unsupportedf("substring with FOR before FROM"))
+			}
+		case parser.WITH:
+			if previous == '(' && slices.ContainsFunc(nestings, func(n nesting) bool { return n.previousToken == ')' && n.firstToken == parser.WITH }) {
+				panic(value.Unsupportedf("WITH directly inside another WITH's parenthesized query"))
+			}
+		case parser.ORDER, parser.LIMIT, parser.OFFSET, parser.FETCH:
+			if previous == ')' && slices.Contains([]int{parser.SELECT, parser.WITH, parser.VALUES, parser.TABLE}, closed.firstToken) &&
+				slices.Contains([]int{';', '(', ')', parser.EXPLAIN}, closed.previousToken) {
+				panic(value.Unsupportedf("ORDER BY, LIMIT or OFFSET after a parenthesized query"))
+			}
+		}
+		if len(nestings) > maxDepth || joinCount > maxDepth || pendingCount > maxPendingTokenCount {
+			panic(newDepthError())
+		}
+	}
+}
+
+// getItems accepts a nil list.
+func getItems(list *ast.NodeList) []ast.Node {
+	if list == nil {
+		return nil
+	}
+	return list.Items
+}
+
+func getNames(list *ast.NodeList) []string {
+	return mapSlice(getItems(list), func(item ast.Node) string {
+		name, isName := item.(*ast.String)
+		if !isName {
+			panic(value.Unsupportedf("a subscript or * in this position"))
+		}
+		return name.SVal
+	})
+}
+
+// getSystemName returns the name of a function, operator, type or collation, which may be qualified by pg_catalog.
+func getSystemName(list *ast.NodeList) string {
+	names := getNames(list)
+	if len(names) > 2 || len(names) == 2 && names[0] != "pg_catalog" {
+		panic(value.Unsupportedf("%.64s.%.64s", names[0], names[1]))
+	}
+	return names[len(names)-1]
+}
+
+func removeParentheses(tree ast.Node) ast.Node {
+	for {
+		parenthesized, isParenthesized := tree.(*ast.ParenExpr)
+		if !isParenthesized {
+			return tree
+		}
+		tree = parenthesized.Expr
+	}
+}
+
+// refuseIf panics if a statement uses a feature that the engine lacks.
+func refuseIf(isUsed bool, feature string) {
+	if isUsed {
+		panic(value.Unsupportedf("%s", feature))
+	}
+}
+
+func mapSlice[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for index, item := range items {
+		converted[index] = convert(item)
+	}
+	return converted
+}

@@ -1,0 +1,186 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+)
+
+// The inputs of an optimized join. The build side is held in a hash table, and the probe side streams.
+const probeSide, buildSide = 0, 1
+
+// maxClassCount limits the scans of a join with scansByClass.
+const maxClassCount = 256
+
+type joinNode struct {
+	inputs [2]node
+	// isPreserved tells for each side whether its rows without a match are emitted.
+	isPreserved [2]bool
+	// keys are the operands of the equalities between the sides, and conditions are the rest of ON.
+	keys       [2][]*expression
+	conditions []*expression
+	// keySets, if set, has for each key a slot that receives the build side's sorted values.
+	// The probe side has them as conditions, so that they become its key ranges.
+	keySets      []*expression
+	carriedSlots [2][]int
+	// classScan, if set, is the probe side, and computes partial groups; see emitByClass.
+	classScan *scanNode
+}
+
+// A buildRow has the keys and then the carried slots. Rows with equal keys form a list.
+type buildRow struct {
+	values    []value.Value
+	nextIndex int
+	isMatched bool
+}
+
+func (n *joinNode) emitRows(x *execution, emit func() bool) bool {
+	memory := memoryAccount{budget: x.memory}
+	defer memory.releaseAll()
+	rows := make([]buildRow, 1) // Index 0 ends a list.
+	firstIndexes := map[string]int{}
+	var key []byte
+	var hasNull bool
+	n.inputs[buildSide].emitRows(x, func() bool {
+		row := buildRow{values: memory.addRow(x.saveRow(n.keys[buildSide], n.carriedSlots[buildSide]))}
+		if key, hasNull = x.appendKey(key[:0], n.keys[buildSide]); !hasNull {
+			row.nextIndex, firstIndexes[string(key)] = firstIndexes[string(key)], len(rows)
+			memory.addBytes(rowOverheadBytes + len(key))
+		}
+		rows = append(rows, row)
+		return true
+	})
+	if n.classScan != nil {
+		if classes := n.partitionByClass(rows[1:]); classes != nil {
+			return n.emitByClass(x, classes, emit)
+		}
+	}
+	for index, keySet := range n.keySets {
+		x.slots[keySet.slot] = collectKeys(rows[1:], index)
+		memory.addBytes(value.CountBytes(x.slots[keySet.slot]))
+	}
+	probeRow := func() bool {
+		isMatched := false
+		key, _ = x.appendKey(key[:0], n.keys[probeSide])
+		for index := firstIndexes[string(key)]; index != 0; index = rows[index].nextIndex {
+			if x.restoreRow(rows[index].values, n.carriedSlots[buildSide]); x.areAllTrue(n.conditions) {
+				if isMatched, rows[index].isMatched = true, true; !emit() {
+					return false
+				}
+			}
+		}
+		if isMatched || !n.isPreserved[probeSide] {
+			return true
+		}
+		x.restoreRow(nil, n.carriedSlots[buildSide])
+		return emit()
+	}
+	if (len(firstIndexes) > 0 || n.isPreserved[probeSide]) && !n.inputs[probeSide].emitRows(x, probeRow) {
+		return false
+	}
+	for _, row := range rows[1:] {
+		if n.isPreserved[buildSide] && !row.isMatched {
+			x.restoreRow(nil, n.carriedSlots[probeSide])
+			if x.restoreRow(row.values, n.carriedSlots[buildSide]); !emit() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func collectKeys(rows []buildRow, keyIndex int) value.Value {
+	return sortDistinct(slices.DeleteFunc(mapSlice(rows, func(row buildRow) value.Value { return row.values[keyIndex] }), value.Value.IsNull))
+}
+
+// partitionByClass divides the build rows into classes that differ only in their distinct keys. It
+// returns nil if a scan for each class would cost more than one scan that also groups by the key.
+func (n *joinNode) partitionByClass(rows []buildRow) (classes [][]buildRow) {
+	limit := maxClassCount
+	if len(n.classScan.groups.keys) == 1 {
+		limit = 1
+	}
+	for _, row := range rows {
+		if row.nextIndex != 0 {
+			return nil
+		}
+		index := slices.IndexFunc(classes, func(class []buildRow) bool {
+			return slices.EqualFunc(class[0].values[1:], row.values[1:], value.IsIdentical)
+		})
+		if index < 0 {
+			if index, classes = len(classes), append(classes, nil); len(classes) > limit {
+				return nil
+			}
+		}
+		classes[index] = append(classes[index], row)
+	}
+	return classes
+}
+
+// emitByClass scans the keys of one class at a time. Every row of such a scan matches one build row
+// with known values, so the servers can group across keys: a feeder's curve needs no group for each meter.
+func (n *joinNode) emitByClass(x *execution, classes [][]buildRow, emit func() bool) bool {
+	for _, class := range classes {
+		x.slots[n.keySets[0].slot] = collectKeys(class, 0)
+		if x.restoreRow(class[0].values, n.carriedSlots[buildSide]); !n.classScan.emitGroups(x, n.keys[probeSide][0], emit) {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *joinNode) listSlots() slotSet {
+	return n.inputs[0].listSlots().addSet(n.inputs[1].listSlots())
+}
+
+func (n *joinNode) selectSlots(needed slotSet) {
+	needed.addReads(n.conditions...)
+	for side, input := range n.inputs {
+		n.carriedSlots[side] = needed.intersectSet(input.listSlots())
+		input.selectSlots(slotSet{}.addSet(needed).addReads(n.keys[side]...))
+	}
+}
+
+// A lateralNode runs inner for each row of outer.
+type lateralNode struct {
+	outer, inner node
+	correlation
+	// conditions are those of ON, which inner evaluates.
+	conditions []*expression
+	isLeftJoin bool
+	innerSlots []int
+}
+
+func (n *lateralNode) emitRows(x *execution, emit func() bool) bool {
+	return n.outer.emitRows(x, func() bool {
+		x.assignSlots(n.parameters, n.arguments)
+		isMatched := false
+		isComplete := n.inner.emitRows(x, func() bool {
+			isMatched = true
+			return emit()
+		})
+		if isMatched || !n.isLeftJoin {
+			return isComplete
+		}
+		x.restoreRow(nil, n.innerSlots)
+		return emit()
+	})
+}
+
+// listSlots includes the parameters, which a computed column of inner may read.
+func (n *lateralNode) listSlots() slotSet {
+	return n.outer.listSlots().addSet(n.inner.listSlots()).addReads(n.parameters...)
+}
+
+func (n *lateralNode) pushConditions(b *builder, conditions []*expression) node {
+	innerSlots := n.inner.listSlots().addReads(n.parameters...)
+	kept, pushed := partitionConditions(conditions, func(condition *expression) bool { return condition.readsAny(innerSlots) })
+	n.outer, n.inner = n.outer.pushConditions(b, pushed), n.inner.pushConditions(b, n.conditions)
+	return newFilter(n, kept)
+}
+
+func (n *lateralNode) selectSlots(needed slotSet) {
+	n.innerSlots = needed.intersectSet(n.inner.listSlots())
+	n.inner.selectSlots(slotSet{}.addSet(needed))
+	n.outer.selectSlots(needed.addReads(n.arguments...).addReads(n.conditions...))
+}

@@ -1,0 +1,135 @@
+package sql
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+)
+
+// A scanNode reads one table. The servers evaluate everything that it holds.
+type scanNode struct {
+	table
+	// columns has a slot for each column of the schema.
+	columns    []*expression
+	predicates []serverPredicate
+	// selectedColumns are indexes in columns.
+	selectedColumns      []int
+	isOrdered, isReverse bool
+	limit                rowLimit
+	// prefixPartCount, unless 0, keeps only the first row of those that agree in that many key parts.
+	prefixPartCount int
+	// groups, if set, replaces the rows by partial groups.
+	groups           *scanGroups
+	disablesPushdown bool
+}
+
+type scanGroups struct {
+	keys       []serverOperand
+	aggregates []serverAggregate
+}
+
+type serverAggregate struct {
+	function aggregate.Function
+	column   int
+	filter   *serverPredicate
+	output   *expression
+}
+
+// buildSelect leaves out the group key that is stored in omittedKey, which may be nil.
+func (n *scanNode) buildSelect(x *execution, omittedKey *expression) *aggregate.Select {
+	query := &aggregate.Select{Schema: n.schema, Filter: n.buildFilter(x)}
+	if n.groups == nil {
+		query.Columns, query.IsReverse = n.selectedColumns, n.isReverse
+		if _, end := n.limit.evaluateBounds(x); end < math.MaxInt32 {
+			query.Limit = int(end)
+		}
+		if n.prefixPartCount > 0 {
+			query.PrefixLimit, query.PrefixPartCount = 1, n.prefixPartCount
+		}
+		return query
+	}
+	for _, key := range n.groups.listKeys(omittedKey) {
+		query.GroupKeys = append(query.GroupKeys, key.buildOperand(x))
+	}
+	for _, partial := range n.groups.aggregates {
+		built := aggregate.Aggregate{Function: partial.function, Column: partial.column}
+		if partial.filter != nil {
+			built.Filter = new(partial.filter.build(x))
+		}
+		query.Aggregates = append(query.Aggregates, built)
+	}
+	return query
+}
+
+func (g *scanGroups) listKeys(omittedKey *expression) []serverOperand {
+	return slices.DeleteFunc(slices.Clone(g.keys), func(key serverOperand) bool { return isEqual(key.output, omittedKey) })
+}
+
+func (n *scanNode) readRows(x *execution, omittedKey *expression, emit func([]schema.Value) bool) bool {
+	for row, err := range n.database.SelectRows(x.Context.Context, n.name, n.buildSelect(x, omittedKey)) {
+		if err != nil {
+			panic(convertClientError(x.Context.Context, err))
+		}
+		if x.checkCanceled(); !emit(row) {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *scanNode) emitRows(x *execution, emit func() bool) bool {
+	if n.groups != nil {
+		return n.emitGroups(x, nil, emit)
+	}
+	return n.readRows(x, nil, func(row []schema.Value) bool {
+		for index, column := range n.selectedColumns {
+			x.slots[n.columns[column].slot] = value.ConvertFromStored(row[index])
+		}
+		return emit()
+	})
+}
+
+func (n *scanNode) emitGroups(x *execution, omittedKey *expression, emit func() bool) bool {
+	keys := n.groups.listKeys(omittedKey)
+	return n.readRows(x, omittedKey, func(row []schema.Value) bool {
+		for index := range keys {
+			x.slots[keys[index].output.slot] = keys[index].convertResult(row[index])
+		}
+		for index, partial := range n.groups.aggregates {
+			x.slots[partial.output.slot] = value.ConvertFromStored(row[len(keys)+index])
+		}
+		return emit()
+	})
+}
+
+func (n *scanNode) listSlots() slotSet {
+	slots := slotSet{}.addReads(n.columns...)
+	if n.groups != nil {
+		slots.addReads(mapSlice(n.groups.keys, func(key serverOperand) *expression { return key.output })...)
+		slots.addReads(mapSlice(n.groups.aggregates, func(partial serverAggregate) *expression { return partial.output })...)
+	}
+	return slots
+}
+
+func (n *scanNode) pushConditions(_ *builder, conditions []*expression) node {
+	termBudget := aggregate.MaxTermCount - schema.MaxColumnCount
+	_, kept := partitionConditions(conditions, func(condition *expression) bool {
+		predicate := n.compilePredicate(condition, &termBudget)
+		if predicate != nil {
+			n.predicates = append(n.predicates, *predicate)
+		}
+		return predicate != nil
+	})
+	return newFilter(n, kept)
+}
+
+func (n *scanNode) selectSlots(needed slotSet) {
+	for index, column := range n.columns {
+		if needed[column.slot] {
+			n.selectedColumns = append(n.selectedColumns, index)
+		}
+	}
+}

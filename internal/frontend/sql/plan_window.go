@@ -1,0 +1,241 @@
+package sql
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+)
+
+// A frameEdge is the start or the end of a frame. The zero value is CURRENT ROW.
+type frameEdge struct {
+	isUnbounded, isPreceding bool
+	offset                   *expression
+	// shiftKey adds offset to the sort key, or subtracts it, in a RANGE frame.
+	shiftKey *function.Function
+}
+
+type windowCall struct {
+	*aggregateCall
+	// countsRows distinguishes ROWS from RANGE.
+	countsRows bool
+	edges      [2]frameEdge
+}
+
+// A windowNode sorts its input, and computes the calls that share one PARTITION BY and ORDER BY.
+type windowNode struct {
+	input node
+	// order starts with the keys of the partition.
+	order             sortOrder
+	partitionKeyCount int
+	calls             []*windowCall
+	carriedSlots      []int
+}
+
+// A partition is the position in the rows with equal partition keys.
+type partition struct {
+	*windowNode
+	x    *execution
+	rows [][]value.Value
+	// The current row's peers, which have equal sort keys, are rows[peerStart:peerEnd].
+	index, peerStart, peerEnd, denseRank int
+}
+
+// A frameState accumulates rows[start:end] of a partition.
+type frameState struct {
+	accumulator
+	start, end int
+	result     value.Value
+	hasResult  bool
+	memory     memoryAccount
+}
+
+func (n *windowNode) emitRows(x *execution, emit func() bool) bool {
+	memory := memoryAccount{budget: x.memory}
+	defer memory.releaseAll()
+	var rows [][]value.Value
+	n.input.emitRows(x, func() bool {
+		rows = append(rows, memory.addRow(x.saveRow(n.order.expressions, n.carriedSlots)))
+		return true
+	})
+	x.sortRows(n.order.directions, rows)
+	for len(rows) > 0 {
+		rowCount := countEqualRows(n.order.directions[:n.partitionKeyCount], rows)
+		if !(&partition{windowNode: n, x: x, rows: rows[:rowCount]}).emitPartition(emit) {
+			return false
+		}
+		rows = rows[rowCount:]
+	}
+	return true
+}
+
+func countEqualRows(directions []direction, rows [][]value.Value) int {
+	if index := slices.IndexFunc(rows, func(row []value.Value) bool { return compareRows(directions, rows[0], row) != 0 }); index >= 0 {
+		return index
+	}
+	return len(rows)
+}
+
+func (p *partition) emitPartition(emit func() bool) bool {
+	states := make([]frameState, len(p.calls))
+	for index := range states {
+		states[index].memory.budget = p.x.memory
+		defer states[index].memory.releaseAll()
+	}
+	for p.index = range p.rows {
+		if p.index == p.peerEnd {
+			p.peerStart, p.peerEnd, p.denseRank = p.index, p.index+countEqualRows(p.order.directions, p.rows[p.index:]), p.denseRank+1
+		}
+		for index, call := range p.calls {
+			p.x.slots[call.result.slot] = p.computeCall(call, &states[index])
+		}
+		if p.x.restoreRow(p.rows[p.index], p.carriedSlots); !emit() {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *partition) evaluateAt(index int, e *expression) value.Value {
+	p.x.restoreRow(p.rows[index], p.carriedSlots)
+	return p.x.evaluate(e)
+}
+
+// evaluatePositive returns 0 for NULL.
+func (p *partition) evaluatePositive(index int, call *windowCall, code string) int {
+	argument := p.evaluateAt(index, call.arguments[len(call.arguments)-1])
+	if !argument.IsNull() && argument.GetInteger() < 1 {
+		panic(value.Errorf(code, "argument of %s must be greater than zero", call.function.Name))
+	}
+	return int(argument.GetInteger())
+}
+
+func (p *partition) computeCall(call *windowCall, state *frameState) value.Value {
+	start, end := p.findEdge(call, 0), p.findEdge(call, 1)
+	selected := start
+	switch call.function.Name {
+	case "row_number":
+		return value.NewInteger(int64(p.index + 1))
+	case "rank":
+		return value.NewInteger(int64(p.peerStart + 1))
+	case "dense_rank":
+		return value.NewInteger(int64(p.denseRank))
+	case "percent_rank":
+		return value.NewFloat(float64(p.peerStart) / float64(max(len(p.rows)-1, 1)))
+	case "cume_dist":
+		return value.NewFloat(float64(p.peerEnd) / float64(len(p.rows)))
+	case "ntile":
+		refuseIf(!call.arguments[0].isConstant, "ntile with a column")
+		return p.computeTile(p.evaluatePositive(0, call, "22014"))
+	case "lag", "lead":
+		return p.readNeighbor(call)
+	case "first_value":
+	case "last_value":
+		selected = end - 1
+	case "nth_value":
+		selected = start + p.evaluatePositive(p.index, call, "22016") - 1
+	default:
+		return p.aggregateFrame(call, state, start, max(start, end))
+	}
+	if selected < start || selected >= end {
+		return value.Null
+	}
+	return p.evaluateAt(selected, call.arguments[0])
+}
+
+// computeTile gives the first tiles one row more than the others.
+func (p *partition) computeTile(tileCount int) value.Value {
+	if tileCount == 0 {
+		return value.Null
+	}
+	size, largeCount := len(p.rows)/tileCount, len(p.rows)%tileCount
+	if p.index < largeCount*(size+1) {
+		return value.NewInteger(int64(p.index/(size+1) + 1))
+	}
+	return value.NewInteger(int64((p.index-largeCount)/size + 1))
+}
+
+func (p *partition) readNeighbor(call *windowCall) value.Value {
+	distance := value.NewInteger(1)
+	if len(call.arguments) > 1 {
+		distance = p.evaluateAt(p.index, call.arguments[1])
+	}
+	index := p.index + int(distance.GetInteger())
+	if call.function.Name == "lag" {
+		index = p.index - int(distance.GetInteger())
+	}
+	switch {
+	case distance.IsNull():
+	case index >= 0 && index < len(p.rows):
+		return p.evaluateAt(index, call.arguments[0])
+	case len(call.arguments) == 3:
+		return p.evaluateAt(p.index, call.arguments[2])
+	}
+	return value.Null
+}
+
+// aggregateFrame continues the previous row's accumulator if the frame has only grown.
+func (p *partition) aggregateFrame(call *windowCall, state *frameState, start, end int) value.Value {
+	if start != state.start || end < state.end {
+		state.memory.releaseAll()
+		*state = frameState{start: start, end: start, memory: state.memory}
+	}
+	for ; state.end < end; state.end, state.hasResult = state.end+1, false {
+		p.x.restoreRow(p.rows[state.end], p.carriedSlots)
+		state.addRow(p.x, call.aggregateCall, &state.memory)
+	}
+	if !state.hasResult {
+		state.result, state.hasResult = state.computeResult(p.x, call.aggregateCall), true
+	}
+	return state.result
+}
+
+// findEdge returns the index of the frame's first row for side 0, and of the row after its last for side 1.
+func (p *partition) findEdge(call *windowCall, side int) int {
+	edge := call.edges[side]
+	var offset value.Value
+	if edge.offset != nil {
+		zero := map[*value.Type]value.Value{value.IntervalType: value.NewInterval(value.Interval{}), value.Numeric: value.NewNumeric(0, 0)}[edge.offset.resultType]
+		if zero.IsNull() {
+			zero = value.NewInteger(0)
+		}
+		if offset = p.x.evaluate(edge.offset); offset.IsNull() || value.Compare(offset, zero) < 0 {
+			panic(value.Errorf(value.InvalidFrameOffset, "frame offset must not be null or negative"))
+		}
+	}
+	switch {
+	case edge.isUnbounded:
+		return side * len(p.rows)
+	case call.countsRows:
+		distance := int(min(offset.GetInteger(), int64(len(p.rows))))
+		if edge.isPreceding {
+			distance = -distance
+		}
+		return min(max(p.index+distance+side, 0), len(p.rows))
+	case edge.offset == nil || p.rows[p.index][p.partitionKeyCount].IsNull():
+		return [2]int{p.peerStart, p.peerEnd}[side]
+	}
+	bound := edge.shiftKey.Call(&p.x.Context, []value.Value{p.rows[p.index][p.partitionKeyCount], offset})
+	return sort.Search(len(p.rows), func(index int) bool {
+		return p.order.directions[p.partitionKeyCount].compareValues(p.rows[index][p.partitionKeyCount], bound) >= side
+	})
+}
+
+func (n *windowNode) listSlots() slotSet {
+	return n.input.listSlots().addReads(mapSlice(n.calls, func(call *windowCall) *expression { return call.result })...)
+}
+
+func (n *windowNode) pushConditions(b *builder, conditions []*expression) node {
+	pushed, kept := splitKeyConditions(conditions, n.order.expressions[:n.partitionKeyCount], n.listSlots())
+	n.input = n.input.pushConditions(b, pushed)
+	return newFilter(n, kept)
+}
+
+func (n *windowNode) selectSlots(needed slotSet) {
+	for _, call := range n.calls {
+		needed.addReads(call.listExpressions()...)
+	}
+	n.carriedSlots = needed.intersectSet(n.input.listSlots())
+	n.input.selectSlots(needed.addReads(n.order.expressions...))
+}

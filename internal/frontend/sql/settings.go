@@ -1,0 +1,173 @@
+package sql
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/multigres/multigres/go/common/parser/ast"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
+)
+
+// A setting is a configuration parameter.
+type setting struct {
+	name, initial string
+	// accepted matches the values of SET that leave it at initial, or, if isVariable, replace it.
+	accepted   string
+	isVariable bool
+}
+
+var knownSettings = func() map[string]setting {
+	known := map[string]setting{}
+	for _, s := range []setting{
+		{"TimeZone", "UTC", ".*", true},
+		{"statement_timeout", "0", `\d{1,7} ?(ms|s|min|h)?`, true},
+		{"application_name", "", "[ -~]{0,63}", true},
+		{"extra_float_digits", "1", "[123]", true},
+		{"client_min_messages", "notice", "debug[1-5]|log|notice|warning|error", true},
+		{"search_path", `"$user", public`, `("?\$user"?, ?)?"?public"?`, true},
+		{"DateStyle", "ISO, MDY", "iso(, ?mdy)?", false},
+		{"IntervalStyle", "postgres", "postgres", false},
+		{"bytea_output", "hex", "hex", false},
+		{"client_encoding", "UTF8", "'?(utf-?8|unicode)'?", false},
+		{"standard_conforming_strings", "on", "on|true", false},
+		{"transaction_isolation", "read committed", "read (un)?committed", false},
+		{"default_transaction_isolation", "read committed", "read (un)?committed", false},
+		{"transaction_read_only", "on", "on|off|true|false", false},
+		{"default_transaction_read_only", "on", "on|off|true|false", false},
+		{"transaction_deferrable", "off", "on|off|true|false", false},
+		{name: "server_encoding", initial: "UTF8"},
+		{name: "server_version", initial: "15.0"},
+		{name: "server_version_num", initial: "150000"},
+		{name: "integer_datetimes", initial: "on"},
+		{name: "is_superuser", initial: "off"},
+		{name: "max_identifier_length", initial: "63"},
+	} {
+		known[strings.ToLower(s.name)] = s
+	}
+	return known
+}()
+
+// settings is immutable, so that a transaction can keep earlier versions.
+type settings struct {
+	// values has what SET assigned, by lower-case name.
+	values   map[string]string
+	location *time.Location
+	timeout  time.Duration
+}
+
+func (s settings) getValue(name string) (_ string, exists bool) {
+	if assigned, isAssigned := s.values[strings.ToLower(name)]; isAssigned {
+		return assigned, true
+	}
+	known, exists := knownSettings[strings.ToLower(name)]
+	return known.initial, exists
+}
+
+func findSetting(name string) setting {
+	known, exists := knownSettings[strings.ToLower(name)]
+	refuseIf(!exists, fmt.Sprintf("configuration parameter %.64q", name))
+	return known
+}
+
+// assignValue returns a copy of s in which name has the value text.
+func (s settings) assignValue(name, text string) settings {
+	known := findSetting(name)
+	if text != known.initial && (known.accepted == "" || !regexp.MustCompile("^(?i:"+known.accepted+")$").MatchString(text)) {
+		panic(value.Unsupportedf("setting %s to %.100q", known.name, text))
+	}
+	switch known.name {
+	case "TimeZone":
+		s.location, text = parseSessionZone(text)
+	case "statement_timeout":
+		digits := strings.TrimRight(strings.ToLower(text), " msinh")
+		count, _ := strconv.Atoi(digits)
+		unit := map[string]time.Duration{"s": time.Second, "min": time.Minute, "h": time.Hour}[strings.ToLower(strings.TrimSpace(text[len(digits):]))]
+		s.timeout = time.Duration(min(count, 1<<21)) * max(unit, time.Millisecond)
+		if unit == 0 {
+			s.timeout = time.Duration(count) * time.Millisecond
+		}
+		text = formatTimeout(s.timeout)
+	}
+	if known.isVariable {
+		assigned := map[string]string{}
+		maps.Copy(assigned, s.values)
+		assigned[strings.ToLower(name)], s.values = text, assigned
+	}
+	return s
+}
+
+func formatTimeout(timeout time.Duration) string {
+	for index, unit := range []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second, time.Millisecond} {
+		if timeout > 0 && timeout%unit == 0 {
+			return fmt.Sprint(int64(timeout/unit), []string{"d", "h", "min", "s", "ms"}[index])
+		}
+	}
+	return "0"
+}
+
+// parseSessionZone also accepts a number of hours east of Greenwich, and returns the zone's name for SHOW.
+func parseSessionZone(text string) (*time.Location, string) {
+	if hours, err := strconv.Atoi(text); err == nil && math.Abs(float64(hours)) <= 12 {
+		return time.FixedZone(timezone.FormatOffset(3600*hours), 3600*hours), strings.Replace(fmt.Sprintf("<%+03d>%+03d", hours, -hours), ">+00", ">-00", 1)
+	}
+	refuseIf(text == "Z" || text == "z", `time zone "Z"`)
+	location := value.FindLocation(text)
+	if !strings.Contains(text, "/") {
+		text = strings.ToUpper(text)
+	}
+	return location, text
+}
+
+// getSettingText returns the text of the values of SET or of a transaction mode.
+func getSettingText(arguments ...ast.Node) string {
+	return strings.Join(mapSlice(arguments, func(argument ast.Node) string {
+		switch argument := argument.(type) {
+		case *ast.String:
+			return argument.SVal
+		case *ast.A_Const:
+			return getSettingText(argument.Val)
+		case *ast.Boolean:
+			return strconv.FormatBool(argument.BoolVal)
+		}
+		refuseIf(getNumberText(argument) == "", "this value of SET")
+		return getNumberText(argument)
+	}), ", ")
+}
+
+// checkTransactionModes refuses an isolation level above READ COMMITTED, because a query reads no snapshot.
+func checkTransactionModes(modes *ast.NodeList) {
+	for _, mode := range getItems(modes) {
+		settings{}.assignValue(mode.(*ast.DefElem).Defname, getSettingText(mode.(*ast.DefElem).Arg))
+	}
+}
+
+func (s *Session) executeSet(tree *ast.VariableSetStmt) {
+	assign := func(current settings) settings {
+		switch {
+		case tree.Kind == ast.VAR_SET_MULTI:
+			refuseIf(strings.Contains(tree.Name, "SNAPSHOT"), "SET TRANSACTION SNAPSHOT")
+			checkTransactionModes(tree.Args)
+			return current
+		case tree.Kind == ast.VAR_RESET_ALL:
+			return s.defaults
+		case tree.Kind == ast.VAR_SET_VALUE && !slices.Equal([]string{tree.Name, getSettingText(getItems(tree.Args)...)}, []string{"timezone", "local"}):
+			return current.assignValue(tree.Name, getSettingText(getItems(tree.Args)...))
+		}
+		refuseIf(tree.Kind == ast.VAR_SET_CURRENT, "SET FROM CURRENT")
+		initial, _ := s.defaults.getValue(tree.Name)
+		return current.assignValue(tree.Name, initial)
+	}
+	if assigned := assign(s.current); !tree.IsLocal {
+		s.current, s.afterCommit = assigned, assign(s.afterCommit)
+	} else if s.savepoints != nil {
+		s.current = assigned
+	}
+}

@@ -1,0 +1,171 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/multigres/multigres/go/common/parser/ast"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+)
+
+// Statement is a prepared statement of one session. It may be executed many times, also while an earlier execution is in emit.
+type Statement struct {
+	ParameterTypes []*value.Type
+	// Columns is nil if the statement returns no rows.
+	Columns []Column
+
+	session *Session
+	tree    ast.Node
+	// query is nil unless the statement is a SELECT or an EXPLAIN.
+	query *boundQuery
+}
+
+type boundQuery struct {
+	plan                          node
+	outputs, parameters, literals []*expression
+	tables                        []table
+	slotCount                     int
+}
+
+func newWriteError() *value.Error {
+	return value.Errorf(value.FeatureNotSupported, "this statement is not supported: SQL is read-only, with SELECT, EXPLAIN, SET, SHOW and transaction commands")
+}
+
+// Prepare checks a statement and plans it. parameterTypes may be short or have nil entries; the other types are inferred.
+func (s *Session) Prepare(ctx context.Context, parsed ParsedStatement, parameterTypes []*value.Type) (statement *Statement, err error) {
+	defer s.recordError(&err)
+	defer value.RecoverError(&err)
+	s.checkTransaction(parsed.tree)
+	statement, err = s.tryCachedSchemas(ctx, parsed.tree, parameterTypes)
+	if failure, isFailure := errors.AsType[*value.Error](err); isFailure && failure.Cause == nil && failure.Code != value.StatementTooComplex {
+		return s.bindStatement(ctx, parsed.tree, parameterTypes, true), nil // A column may be newer than the cache.
+	}
+	return statement, err
+}
+
+func (s *Session) tryCachedSchemas(ctx context.Context, tree ast.Node, parameterTypes []*value.Type) (_ *Statement, err error) {
+	defer value.RecoverError(&err)
+	return s.bindStatement(ctx, tree, parameterTypes, false), nil
+}
+
+func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTypes []*value.Type, reloadsSchemas bool) *Statement {
+	statement := &Statement{session: s, tree: tree}
+	switch command := tree.(type) {
+	case *ast.VariableSetStmt, *ast.TransactionStmt:
+		return statement
+	case *ast.VariableShowStmt:
+		statement.Columns = []Column{{findSetting(command.Name).name, value.Text}}
+		return statement
+	case *ast.ExplainStmt:
+		refuseIf(len(getItems(command.Options)) > 0, "EXPLAIN with options")
+		tree = command.Query
+	}
+	context := s.NewContext(ctx)
+	b := &binder{context: &context, session: s, reloadsSchemas: reloadsSchemas}
+	for index, declared := range parameterTypes {
+		if parameter := b.bindParameter(index + 1); declared != nil {
+			b.castTo(parameter, declared)
+		}
+	}
+	query := b.bindQuery(&scope{}, tree)
+	outputs := query.getExpressions()
+	plan := b.optimizePlan(query.plan, outputs...)
+	statement.ParameterTypes = getTypes(mapSlice(b.parameters, b.resolveUnknown))
+	statement.query = &boundQuery{plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount}
+	if statement.Columns = describeColumns(query.columns); tree != statement.tree {
+		statement.Columns = []Column{{"QUERY PLAN", value.Text}}
+	}
+	return statement
+}
+
+// Execute runs the statement with one value for each of ParameterTypes. It calls emit with each row as soon
+// as that is known, and stops at emit's first error. A row is valid only during the call. The result is the
+// command tag of PostgreSQL's protocol, such as "SELECT 3".
+func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit func(row []value.Value) error) (tag string, err error) {
+	session := s.session
+	defer session.recordError(&err)
+	defer value.RecoverError(&err)
+	session.checkTransaction(s.tree)
+	emitRow := func(row []value.Value) {
+		if err := emit(row); err != nil {
+			panic(value.WrapError(value.SystemError, err))
+		}
+	}
+	switch tree := s.tree.(type) {
+	case *ast.TransactionStmt:
+		return session.executeTransactionControl(tree), nil
+	case *ast.VariableSetStmt:
+		if session.executeSet(tree); tree.Kind == ast.VAR_RESET || tree.Kind == ast.VAR_RESET_ALL {
+			return "RESET", nil
+		}
+		return "SET", nil
+	case *ast.VariableShowStmt:
+		text, _ := session.GetSetting(tree.Name)
+		emitRow([]value.Value{value.NewText(text)})
+		return "SHOW", nil
+	}
+	if timeout := session.current.timeout; timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, value.Errorf(value.QueryCanceled, "canceling statement due to statement timeout"))
+		defer cancel()
+	}
+	s.followSchemas(ctx, false)
+	hasEmitted := false
+	tag, err = s.executeQuery(ctx, parameters, func(row []value.Value) {
+		hasEmitted = true
+		emitRow(row)
+	})
+	// The servers refuse a scan that was planned for an earlier schema.
+	if errors.Is(err, client.ErrInvalid) && !hasEmitted && s.followSchemas(ctx, true) {
+		return s.executeQuery(ctx, parameters, emitRow)
+	}
+	return tag, err
+}
+
+// followSchemas plans the statement again if a table's schema has changed.
+func (s *Statement) followSchemas(ctx context.Context, mustReload bool) (hasChanged bool) {
+	if !slices.ContainsFunc(s.query.tables, func(t table) bool { return t.hasChanged(ctx, mustReload) }) {
+		return false
+	}
+	rebound := s.session.bindStatement(ctx, s.tree, s.ParameterTypes, true)
+	if !slices.Equal(rebound.Columns, s.Columns) {
+		panic(value.Errorf(value.FeatureNotSupported, "cached plan must not change result type"))
+	}
+	s.query = rebound.query
+	return true
+}
+
+func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, emitRow func([]value.Value)) (tag string, err error) {
+	defer value.RecoverError(&err)
+	if len(parameters) != len(s.ParameterTypes) {
+		panic(value.Errorf(value.UndefinedParameter, "got %d parameters, expected %d", len(parameters), len(s.ParameterTypes)))
+	}
+	query := s.query
+	x := &execution{
+		Context: s.session.NewContext(ctx), slots: make([]value.Value, query.slotCount), isCached: make([]bool, query.slotCount),
+		memory: &memoryBudget{engine: s.session.engine},
+	}
+	defer x.memory.returnGrant()
+	for index, parameter := range query.parameters {
+		x.slots[parameter.slot] = parameters[index]
+	}
+	for _, literal := range query.literals {
+		x.evaluate(literal)
+	}
+	if _, isExplain := s.tree.(*ast.ExplainStmt); isExplain {
+		explainPlan(x, query.plan, query.outputs, func(line string) { emitRow([]value.Value{value.NewText(line)}) })
+		return "EXPLAIN", nil
+	}
+	var row []value.Value
+	rowCount := 0
+	query.plan.emitRows(x, func() bool {
+		row, rowCount = x.appendValues(row[:0], query.outputs), rowCount+1
+		emitRow(row)
+		return true
+	})
+	return "SELECT " + strconv.Itoa(rowCount), nil
+}

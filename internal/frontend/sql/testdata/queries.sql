@@ -1,0 +1,133 @@
+-- Each line must have PostgreSQL's outcome: its rows, names and types, or its SQLSTATE.
+-- A utility's questions
+SELECT * FROM readings WHERE meter_id = 42 AND time >= '2026-10-25' AND time < '2026-10-26'
+SELECT date_trunc('day', time), sum(kwh) FROM readings WHERE meter_id = 42 AND time >= '2026-10-01' GROUP BY 1
+SELECT * FROM readings WHERE meter_id = 42 ORDER BY time DESC LIMIT 1
+SELECT time, sum(kwh) FROM readings JOIN meters USING (meter_id) WHERE feeder_id = 7 AND time >= '2026-10-25' AND time < '2026-10-26' GROUP BY 1 ORDER BY 1
+SELECT meter_id, sum(kwh) FROM readings WHERE time >= '2026-10-01' GROUP BY 1
+SELECT meter_id, sum(kwh), count(*) FILTER (WHERE quality = 'E'), sum(kwh) FILTER (WHERE extract(hour FROM time AT TIME ZONE 'Europe/Berlin') BETWEEN 7 AND 19) FROM readings WHERE time >= '2026-03-01' GROUP BY 1
+SELECT meter_id, min(volts) FROM readings WHERE time >= '2026-10-25' AND time < '2026-10-26' GROUP BY 1 ORDER BY 2, 1 LIMIT 5
+SELECT m.meter_id, 96 - count(r.time) FROM meters m LEFT JOIN readings r ON r.meter_id = m.meter_id AND r.time >= '2026-10-25' AND r.time < '2026-10-26' GROUP BY 1 HAVING count(r.time) < 96
+SELECT DISTINCT meter_id FROM events WHERE kind = 'outage' AND time >= timestamptz '2026-10-25' - interval '1 hour'
+SELECT * FROM meters WHERE serial = 'S-294'
+SELECT time, sum(kwh) FROM readings WHERE time >= '2026-10-25' AND time < '2026-10-26' GROUP BY 1 ORDER BY 1
+SELECT feeder_id, date_trunc('hour', time), sum(kwh), avg(volts) FROM readings JOIN meters USING (meter_id) GROUP BY 1, 2
+SELECT meter_id, time, kwh - lag(kwh) OVER w, time - lag(time) OVER w FROM readings WINDOW w AS (PARTITION BY meter_id ORDER BY time)
+SELECT d::date, count(r.time) FROM generate_series(timestamptz '2026-10-23', '2026-10-27', '1 day') d LEFT JOIN readings r ON date_trunc('day', r.time) = d GROUP BY 1 ORDER BY 1
+SELECT count(*) FROM readings WHERE time::time BETWEEN '07:00' AND '19:00'
+SELECT count(*) FROM readings WHERE time > now() - interval '100 years' AND time::date < current_date + 36500
+SELECT meter_id, sum(kwh * CASE WHEN extract(hour FROM time) BETWEEN 7 AND 19 THEN rate ELSE 0.20 END) FROM readings JOIN meters USING (meter_id) GROUP BY 1
+-- Grafana and Superset
+SELECT floor(extract(epoch from time)/900)*900 AS "time", avg(kwh) AS kwh FROM readings WHERE time BETWEEN '2026-10-25T00:00:00.123Z' AND '2026-10-26T00:00:00Z' GROUP BY 1 ORDER BY 1
+SELECT DATE_TRUNC('hour', time) + INTERVAL '15 minutes' * FLOOR(EXTRACT(MINUTE FROM time) / 15) AS time, sum(kwh) AS "SUM(kwh)" FROM (SELECT * FROM public.readings JOIN meters USING (meter_id)) AS virtual_table WHERE time >= TO_TIMESTAMP('2026-10-25 00:00:00.000000', 'YYYY-MM-DD HH24:MI:SS.US') AND time < TO_DATE('2026-10-26', 'YYYY-MM-DD') AND feeder_id IN (7) GROUP BY DATE_TRUNC('hour', time) + INTERVAL '15 minutes' * FLOOR(EXTRACT(MINUTE FROM time) / 15) ORDER BY "SUM(kwh)" DESC, 1 LIMIT 10000
+SELECT current_setting('server_version_num')::int/10000 >= 15, current_setting('TimeZone')
+-- Parameters
+SELECT * FROM readings WHERE meter_id = $1 AND time >= $2 ORDER BY time LIMIT $3 -- parameters: 42|2026-10-25 02:30|3
+SELECT $1, $2::int + $3, $4 || 'x' -- parameters: a|1|2|b
+SELECT count(*) FROM readings WHERE meter_id = ANY ($1) AND quality IN ($2, $3) AND kwh BETWEEN $4 AND $5 -- parameters: {1, 42,NULL}|A|E|0.5|20
+SELECT count(*) FROM readings WHERE ($1::bigint IS NULL OR meter_id = $1) AND time AT TIME ZONE $2 > $3 -- parameters: 3|Asia/Tokyo|2026-10-25
+SELECT date_trunc($1, time), count(*) FROM readings GROUP BY 1 -- parameters: day
+SELECT * FROM meters WHERE meter_id = $1 -- parameters: x
+-- Names
+SELECT 1, 'a', NULL, true, 1.0, 1::text, 'a'::varchar(3), (SELECT 1), (SELECT 1 AS b), EXISTS (SELECT), ARRAY[1], CASE WHEN true THEN 1 END, CASE WHEN true THEN 1 ELSE abs(2) END, interval '1 day', 1::double precision, nullif(1, 2), (1)
+SELECT m.meter_id::text, (m.serial), trim(serial), public.meters.rate, "Q".x, (ARRAY[1,2])[2], serial COLLATE "C" FROM meters m, meters, (SELECT 1 AS x) "Q" LIMIT 0
+SELECT Time, R.KWH AS Value, 1 AS Order, 2 "Two", 3 AS end FROM Readings AS R WHERE METER_ID = 1
+SELECT a, b FROM (VALUES (1, 'x'), (2.5, NULL)) AS v (a, b) ORDER BY a DESC
+SELECT FROM feeders
+TABLE feeders
+VALUES (2), (1) ORDER BY 1 LIMIT 1
+SELECT * FROM meters JOIN feeders USING (feeder_id)
+SELECT * FROM meters FULL JOIN feeders USING (feeder_id)
+SELECT * FROM meters RIGHT JOIN feeders USING (feeder_id) WHERE feeder_id > 2
+SELECT j.name FROM (meters CROSS JOIN feeders) j
+SELECT meter_id AS feeder_id FROM meters ORDER BY feeder_id DESC
+SELECT feeder_id % 2 AS feeder_id, count(*) FROM meters GROUP BY feeder_id
+SELECT feeder_id % 2 AS parity, count(*) FROM meters GROUP BY parity
+SELECT meter_id FROM meters, readings
+SELECT absent FROM meters
+SELECT x.serial FROM meters
+SELECT * FROM absent
+SELECT * FROM meters, meters
+SELECT *
+SELECT 1 +
+-- Aggregates, windows and subqueries
+SELECT count(*), sum(kwh), min(time), avg(volts), string_agg(quality, ','), array_agg(kwh) FROM readings WHERE meter_id = 12
+SELECT 1 FROM meters HAVING count(*) > 100
+SELECT count(*) FROM meters HAVING false
+SELECT count(NULL), count(1), count('a'), max('a'), sum(1), sum(1::bigint), avg(1), avg(2::smallint)
+SELECT serial, count(*) FROM meters
+SELECT count(*) FROM meters WHERE count(*) > 1
+SELECT sum(count(*)) FROM meters
+SELECT count(*) FROM meters GROUP BY 1
+SELECT rank() OVER () FROM meters GROUP BY 1
+SELECT 1 FROM meters WHERE rank() OVER () = 1
+SELECT sum(rank() OVER ()) FROM meters
+SELECT rank() FROM meters
+SELECT DISTINCT feeder_id FROM meters ORDER BY serial
+SELECT DISTINCT ON (feeder_id) * FROM meters ORDER BY serial
+SELECT * FROM meters ORDER BY 7
+SELECT * FROM meters LIMIT -1
+SELECT * FROM meters OFFSET -1
+SELECT * FROM meters ORDER BY 1 LIMIT ALL OFFSET NULL
+SELECT * FROM meters ORDER BY 1 OFFSET 1 ROW FETCH FIRST 2 ROWS ONLY
+SELECT * FROM meters ORDER BY 1 LIMIT 1.5
+SELECT * FROM meters ORDER BY 1 LIMIT (SELECT 2)
+SELECT (SELECT meter_id FROM meters)
+SELECT (SELECT 1, 2)
+SELECT 3 NOT IN (SELECT feeder_id FROM meters UNION SELECT NULL), NULL IN (SELECT 1 WHERE false), 7 > ALL (SELECT feeder_id FROM feeders), ARRAY(SELECT name FROM feeders ORDER BY feeder_id)
+SELECT feeder_id, (SELECT name FROM feeders f WHERE f.feeder_id = m.feeder_id) FROM meters m GROUP BY 1
+SELECT feeder_id, (SELECT m.serial) FROM meters m GROUP BY 1
+SELECT meter_id, (SELECT (SELECT m.rate + f.feeder_id) FROM feeders f WHERE f.feeder_id = m.feeder_id) FROM meters m
+SELECT meter_id, g FROM meters, generate_series(1, feeder_id, 4) g
+SELECT * FROM unnest(ARRAY['a', NULL]) u, generate_series(1.5, 0, -0.5) AS s (x)
+WITH days AS (SELECT generate_series(date '2026-10-24', '2026-10-26', '1 day') AS day) SELECT * FROM days
+SELECT NULL UNION ALL SELECT 1 UNION ALL SELECT 2.5 ORDER BY 1 NULLS FIRST
+(SELECT meter_id FROM meters ORDER BY 1 DESC LIMIT 2) UNION (SELECT feeder_id FROM feeders ORDER BY 1 LIMIT 1) ORDER BY meter_id
+SELECT 1 UNION SELECT 'a'::text
+WITH meters AS (SELECT * FROM meters WHERE feeder_id = 7), b (x) AS (SELECT count(*) FROM meters) SELECT * FROM b, meters
+WITH a AS (SELECT absent) SELECT 1
+WITH a AS MATERIALIZED (SELECT 1 AS x) SELECT * FROM (WITH a AS (SELECT x + 1 AS x FROM a) SELECT * FROM a) s
+SELECT meter_id, sum(meter_id) OVER (w ROWS 1 PRECEDING), count(*) OVER (w) FROM meters WINDOW w AS (ORDER BY meter_id)
+SELECT percentile_cont(2) WITHIN GROUP (ORDER BY kwh) FROM readings
+SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY time - '2026-01-01'), round(stddev(volts)::numeric, 6), round(var_pop(volts)::numeric, 6) FROM readings
+SELECT ntile(0) OVER () FROM meters
+SELECT sum(rate) OVER (ROWS -1 PRECEDING) FROM meters
+-- Literals, casts and errors
+SELECT -2147483648, - 2147483649, -(-2147483648), 9223372036854775808, -9223372036854775808, 1e3, 1.e-3, .5, -0.0, 007, - 2 ^ 2, 2 - -1
+SELECT 'it''s', E'a\n\x41\101\u00e4\\', $$a'b$$, U&'\0041', 'a\b' /* a /* nested */ comment */
+SELECT 1 = 1 IS TRUE, NOT 1 > 2 AND true OR false, 1 + 2 * 3 % 4, 1 != 2, 'a' || 1 + 2, 5 & 4, 1 BETWEEN 0 AND 2 AND false, 1 NOTNULL
+SELECT ' 12 '::int, '+1.50'::numeric, ' 1e5'::float8, 'Yes'::boolean, '\x00ff'::bytea, 'ab'::bytea, 'abcd'::varchar(2), 2.5::int, 3.5::float8::int, 2.5::float8::int, 1.005::numeric(3,2), 12.5::numeric(3)
+SELECT 1e15::float8, 1e14::float8, 0.0001::float8, 0.00001::float8, 1::float8/3, (1::float8/3)::numeric, 1e23::float8::numeric, 5e-324::float8, pi(), 1.5::float8 ^ -3
+SELECT 1e23::float8, g * 1e21::float8, -g * 1000000007e8::float8, 18014398509481984::float8 + 4 * g FROM generate_series(1, 300) g
+SELECT '{a,"b c",NULL,"NULL","",  d e }'::text[], ARRAY['x"y', 'a\b', '{'], ARRAY[1, 2.5], '{}'::int[], ARRAY[true], ARRAY[date '2026-01-01'::timestamptz], cardinality(ARRAY[1]), (ARRAY[1])[5]
+SELECT token, length(token), token > '\x03' FROM meters WHERE token <> '\x0100ff'
+SELECT timestamptz '2026-03-29 02:30', timestamptz '2026-10-25 02:30', timestamptz '2026-1-2T3:04:05.1234567-0530', timestamptz '2026-06-01 12:00 America/New_York', timestamptz '1880-01-01', timestamp '2026-01-01 24:00+05', date '2026-01-01 23:00-08', time '7:05', timestamptz '2026-10-25 +02'
+SELECT interval '1 mon 1 d', interval '@ 2 hours ago', interval '900.000s', interval '15min', interval '1 day 02:03', interval '-1 day +1 hour', interval '36 hours', interval '0', interval '1.5 years', interval '1 day 5', interval '-2' day, interval '1 day' = interval '24 hours'
+SELECT date '2026-01-31' + interval '1 month', timestamptz '2026-03-28 02:30' + interval '1 day', timestamptz '2026-10-24 12:00' + interval '24 hours', date_trunc('month', date '2026-02-02'), extract(epoch FROM date '2026-01-01'), extract(hour FROM time '07:05'), make_date(2026, 2, 28)
+SELECT to_char(timestamp '2026-05-03 15:04:05.678901', 'Month Mon Day DDD HH12 AM US YY IYYY ID'), 'a_c' LIKE 'a#_c' ESCAPE '#', 'a\c' LIKE 'a\c' ESCAPE '', position('b' IN 'abc'), trim(LEADING 'x' FROM 'xxa'), repeat('ab', 2), starts_with('ab', 'a')
+SELECT 1 / 0
+SELECT 1 / 0 FROM meters WHERE meter_id = 0
+SELECT rate / 0 FROM meters WHERE meter_id < 50
+SELECT CASE WHEN pulses <> 0 THEN 100 / pulses END FROM readings WHERE meter_id = 1
+SELECT 2147483647 + 1
+SELECT sum(9223372036854775807), avg(9223372036854775807) FROM meters
+SELECT 1000::numeric(3)
+SELECT 'x'::int
+SELECT '99999999999'::int
+SELECT '1e999'::float8
+SELECT date '2026-02-30'
+SELECT timestamptz 'nonsense'
+SELECT interval '1 hour 1 hour'
+SELECT now() AT TIME ZONE 'Europe/Nowhere'
+SELECT date_bin('1 month', time, '2026-01-01') FROM readings
+SELECT date_bin('0', time, '2026-01-01') FROM readings
+SELECT extract(hour FROM date '2026-01-01')
+SELECT 1 FROM meters WHERE meter_id
+SELECT CASE WHEN true THEN 1 ELSE true END
+SELECT serial + 1 FROM meters
+SELECT round(volts, 1) FROM readings
+SELECT '1' + '2'
+SELECT date '2026-01-01' + '1'
+SELECT 'a' LIKE '\'
+SELECT 'a' ~ '('
+SELECT sqrt(-1.0)

@@ -1,0 +1,150 @@
+package value
+
+import (
+	"math/big"
+	"strings"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+)
+
+// maxScale is PostgreSQL's limit for the scale of a quotient.
+const maxScale = 1000
+
+// NewNumeric returns coefficient / 10^scale. The functions on numerics also accept integers.
+func NewNumeric(coefficient int64, scale int) Value {
+	return Value{scalar: schema.NewNumeric(coefficient, scale)}
+}
+
+func newLargeNumeric(coefficient *big.Int, scale int) Value {
+	if scale > schema.MaxNumericDigits || coefficient.BitLen() > 3*schema.MaxNumericDigits {
+		panic(Errorf(NumericValueOutOfRange, "value overflows numeric format, which has at most 1800 digits"))
+	}
+	return Value{scalar: schema.NewLargeNumeric(coefficient, scale)}
+}
+
+func (v Value) getLargeCoefficient() *big.Int {
+	return v.scalar.GetLargeCoefficient(v.scalar.GetScale())
+}
+
+func parseNumeric(_ *Context, text string) Value {
+	number, isValid := schema.ParseNumeric([]byte(trimSpace(text)))
+	if lowerText := strings.ToLower(text); !isValid && (strings.Contains(lowerText, "nan") || strings.Contains(lowerText, "inf")) {
+		panic(Unsupportedf("a numeric that is NaN or infinite"))
+	} else if !isValid {
+		panic(newSyntaxError("numeric", text))
+	}
+	return Value{scalar: number}
+}
+
+// NewDivisionError returns the error for a divisor of zero.
+func NewDivisionError() *Error { return Errorf(DivisionByZero, "division by zero") }
+
+// NewNegativeRootError returns the error for the square root of a negative number.
+func NewNegativeRootError() *Error {
+	return Errorf(InvalidArgumentForPower, "cannot take square root of a negative number")
+}
+
+// IsZeroNumeric reports whether a numeric is 0.
+func IsZeroNumeric(v Value) bool { return Compare(v, NewNumeric(0, 0)) == 0 }
+
+// AddNumerics returns a sum with the larger of the scales.
+func AddNumerics(a, b Value) Value { return Value{scalar: schema.AddNumerics(a.scalar, b.scalar)} }
+
+// NegateNumeric returns -v.
+func NegateNumeric(v Value) Value { return MultiplyNumerics(v, NewNumeric(-1, 0)) }
+
+// MultiplyNumerics returns a product with the sum of the scales.
+func MultiplyNumerics(a, b Value) Value {
+	left, leftFits := a.scalar.GetCoefficient(a.scalar.GetScale())
+	right, rightFits := b.scalar.GetCoefficient(b.scalar.GetScale())
+	scale := a.scalar.GetScale() + b.scalar.GetScale()
+	if leftFits && rightFits && left == int64(int32(left)) && right == int64(int32(right)) && scale <= maxScale {
+		return NewNumeric(left*right, scale)
+	}
+	product := a.getLargeCoefficient()
+	return newLargeNumeric(product.Mul(product, b.getLargeCoefficient()), scale)
+}
+
+// RoundingMode says where a value between two representable ones goes.
+type RoundingMode uint8
+
+// The rounding modes.
+const (
+	RoundHalfAway RoundingMode = iota
+	RoundTowardZero
+	RoundFloor
+	RoundCeiling
+)
+
+// DivideNumerics returns a quotient with scale digits after the point.
+func DivideNumerics(a, b Value, scale int, mode RoundingMode) Value {
+	if IsZeroNumeric(b) {
+		panic(NewDivisionError())
+	}
+	commonScale := max(a.scalar.GetScale(), b.scalar.GetScale())
+	quotient, divisor := a.scalar.GetLargeCoefficient(commonScale+scale), b.scalar.GetLargeCoefficient(commonScale)
+	_, remainder := quotient.QuoRem(quotient, divisor, new(big.Int))
+	sign := remainder.Sign() * divisor.Sign()
+	if mode == RoundHalfAway && remainder.Lsh(remainder, 1).CmpAbs(divisor) >= 0 || mode == RoundFloor && sign < 0 || mode == RoundCeiling && sign > 0 {
+		quotient.Add(quotient, big.NewInt(int64(sign)))
+	}
+	return newLargeNumeric(quotient, scale)
+}
+
+// RoundNumeric rounds to scale digits after the point, or, if scale is negative, before it.
+func RoundNumeric(v Value, scale int64, mode RoundingMode) Value {
+	if max(scale, -scale) > maxScale {
+		panic(Unsupportedf("rounding to %d digits, or to more than %d,", scale, maxScale))
+	}
+	if scale >= 0 {
+		return DivideNumerics(v, NewNumeric(1, 0), int(scale), mode)
+	}
+	unit := newLargeNumeric(schema.NewBigint(1).GetLargeCoefficient(int(-scale)), 0)
+	return MultiplyNumerics(DivideNumerics(v, unit, 0, mode), unit)
+}
+
+// RoundToInteger returns the nearest integer, if that fits.
+func RoundToInteger(v Value) (integer int64, fits bool) {
+	if v.scalar.GetScale() > 0 {
+		v = RoundNumeric(v, 0, RoundHalfAway)
+	}
+	return v.scalar.GetCoefficient(0)
+}
+
+// findLeadingGroup returns the exponent and the value of the first nonzero digit of v in base
+// 10,000, from which PostgreSQL estimates the magnitude of a result.
+func findLeadingGroup(v Value) (weight int, group int64) {
+	if IsZeroNumeric(v) {
+		return 0, 0
+	}
+	digits := strings.TrimPrefix(v.getLargeCoefficient().String(), "-")
+	exponent := len(digits) - v.scalar.GetScale() - 1
+	weight = int(DivideDown(int64(exponent), 4))
+	return weight, parseDigits((digits + "000")[:exponent-4*weight+1])
+}
+
+// ChooseQuotientScale returns the scale of a / b in PostgreSQL: about 16 significant digits.
+func ChooseQuotientScale(a, b Value) int {
+	weight, group := findLeadingGroup(a)
+	divisorWeight, divisorGroup := findLeadingGroup(b)
+	if weight -= divisorWeight; group <= divisorGroup {
+		weight--
+	}
+	return min(max(16-4*weight, a.scalar.GetScale(), b.scalar.GetScale()), maxScale)
+}
+
+// ChooseRootScale returns the scale of sqrt(v) in PostgreSQL.
+func ChooseRootScale(v Value) int {
+	weight, _ := findLeadingGroup(v)
+	return min(max(15-2*weight, v.scalar.GetScale()), maxScale)
+}
+
+// ComputeSquareRoot returns the nearest numeric with scale digits after the point.
+func ComputeSquareRoot(v Value, scale int) Value {
+	if Compare(v, NewNumeric(0, 0)) < 0 {
+		panic(NewNegativeRootError())
+	}
+	rootScale := max(scale+1, v.scalar.GetScale())
+	root := v.scalar.GetLargeCoefficient(2 * rootScale)
+	return RoundNumeric(newLargeNumeric(root.Sqrt(root), rootScale), int64(scale), RoundHalfAway)
+}
