@@ -38,15 +38,12 @@ type Policy struct {
 // GetMinWindowBytes returns the size below which no window closes.
 func (p Policy) GetMinWindowBytes() uint64 { return cmp.Or(p.MinWindowBytes, defaultMinWindowBytes) }
 
-// getWindowDuration returns microseconds. It is zero for a table with both a TTL and MinVersions,
-// whose cells expire by the versions in other files, and so need full compactions.
+// getWindowDuration returns microseconds.
 func (p Policy) getWindowDuration(schema *pb.Schema) int64 {
 	duration, longestTTL, hasPermanentFamily := cmp.Or(p.WindowDuration, defaultWindowDuration).Microseconds(), int64(0), false
 	for _, family := range schema.GetFamilies() {
-		if family.TtlMicroseconds > 0 && family.MinVersions > 0 {
-			return 0
-		}
-		longestTTL, hasPermanentFamily = max(longestTTL, family.TtlMicroseconds), hasPermanentFamily || family.TtlMicroseconds <= 0
+		longestTTL = max(longestTTL, family.TtlMicroseconds)
+		hasPermanentFamily = hasPermanentFamily || family.TtlMicroseconds <= 0 || family.MinVersions > 0
 	}
 	if longestTTL == 0 || hasPermanentFamily {
 		return duration

@@ -36,8 +36,17 @@ const (
 // dropped. A small row that several older sources have is combined with them and
 // marked Complete, so that a get stops there however many files have the row.
 func Compact(ctx context.Context, inputs, older []Source, retention Retention, output Output) error {
+	return compactSources(ctx, inputs, older, retention, output, minOlderSourceCount)
+}
+
+// CompactVersions is Compact, but combines a small row with even one older source that has it.
+func CompactVersions(ctx context.Context, inputs, older []Source, retention Retention, output Output) error {
+	return compactSources(ctx, inputs, older, retention, output, 1)
+}
+
+func compactSources(ctx context.Context, inputs, older []Source, retention Retention, output Output, completedSourceCount int) error {
 	request := Request{Selection: &row.Selection{}, MayBlock: true, Access: AccessBulk}
-	compaction := compaction{older: older, output: output, lookup: request}
+	compaction := compaction{older: older, output: output, lookup: request, completedSourceCount: completedSourceCount}
 	compaction.lookup.Access, compaction.lookup.RefusesWideRow = AccessScan, true
 	compaction.combiner.setRules(retention, request.Selection)
 
@@ -92,6 +101,8 @@ type compaction struct {
 	combiner Combiner
 	deltas   []row.Delta
 	lastKey  []byte
+	// A row is rewritten as Complete if completedSourceCount older sources may have it.
+	completedSourceCount int
 	// hasLookupFailed ends the use of the older sources. They only make the output
 	// cheaper to read, so an unreadable one must not fail a flush.
 	hasLookupFailed bool
@@ -102,7 +113,7 @@ func (c *compaction) writeRow(deltas []row.Delta, isCovered bool) error {
 	if len(c.older) > 0 && !isCovered {
 		olderSourceCount = c.countOlderSources(deltas[0].Key)
 	}
-	if olderSourceCount == minOlderSourceCount && !endsWithComplete(deltas) {
+	if olderSourceCount == c.completedSourceCount && !endsWithComplete(deltas) {
 		if result := c.completeRow(deltas); result != nil {
 			return c.output.Add(result)
 		}
@@ -124,7 +135,7 @@ func (c *compaction) skipRow() {
 	}
 }
 
-// countOlderSources counts the older sources that may have key, up to minOlderSourceCount.
+// countOlderSources counts the older sources that may have key, up to completedSourceCount.
 // It returns 1 if that is unknown.
 func (c *compaction) countOlderSources(key []byte) int {
 	if c.hasLookupFailed {
@@ -140,7 +151,7 @@ func (c *compaction) countOlderSources(key []byte) int {
 		}
 		if mayContain {
 			olderSourceCount++
-			if olderSourceCount == minOlderSourceCount {
+			if olderSourceCount == c.completedSourceCount {
 				break
 			}
 		}

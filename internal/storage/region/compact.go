@@ -172,6 +172,7 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 			return nil, err
 		}
 	}
+	j.engine.requireCompleteVersions(inputs, next)
 	unexpired := next.set.omitExpiredFiles(inputs, next.expiryTime)
 	return j.mergeRows(next.set.listFileSources(unexpired.Start, unexpired.End), next)
 }

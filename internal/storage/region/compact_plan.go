@@ -39,16 +39,10 @@ func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
 // planOverdueRewrite returns a compaction for the obsolete data that no file's ExpiryTimestamp covers.
 func (c *compactor) planOverdueRewrite(manifest *pb.Manifest, now int64) compaction.Plan {
 	r := c.region
-	// A version that MinVersions keeps in its own file expires once another source has a newer one.
 	interval := getVersionMergeInterval(manifest.Schema)
 	if interval > 0 {
-		r.mutex.Lock()
-		set := r.sources.Load()
-		hasUnflushedCells := set != nil && set.active.hasCells
-		r.mutex.Unlock()
-		isDue := func(reference *pb.FileReference) bool { return now-reference.WriteTimestamp >= interval }
-		if (len(manifest.Files) > 1 || hasUnflushedCells) && slices.ContainsFunc(manifest.Files, isDue) {
-			return compaction.Plan{Inputs: compaction.SelectAllFiles(manifest), NeedsFlush: hasUnflushedCells, Priority: 1}
+		if plan := c.planVersionMerge(manifest, now-interval); plan.Priority > 0 {
+			return plan
 		}
 	}
 	clusterTime, _ := r.engine.config.Clock.ReadTime()

@@ -1,7 +1,6 @@
 package region
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -133,15 +132,4 @@ func (s *sourceSet) omitExpiredFiles(inputs compaction.Interval, now int64) comp
 		}
 	}
 	return inputs
-}
-
-// getVersionMergeInterval returns for how many microseconds the versions of a column may stay
-// in separate sources. It is zero unless a family has both a TTL and MinVersions.
-func getVersionMergeInterval(schema *pb.Schema) (interval int64) {
-	for _, family := range schema.Families {
-		if family.TtlMicroseconds > 0 && family.MinVersions > 0 {
-			interval = min(cmp.Or(interval, noExpiry), max(compaction.GetMaxExpiredAge(family.TtlMicroseconds, compaction.GetMaxObsoleteAge(schema)), minExpiryDelay.Microseconds()))
-		}
-	}
-	return interval
 }

@@ -45,6 +45,8 @@ type sortedFile struct {
 	// purges is set if the file must lose what deletingSources hide, and its needless tombstones.
 	purges          bool
 	deletingSources []merge.Source
+	// With VERSIONS_COMPLETE, the file's rows must get their versions of the older files; see versions.go.
+	versions pb.FileReference_Versions
 	// minHiddenBytes is what the deleted rows were measured to occupy in the older files.
 	minHiddenBytes uint64
 	// resetExpiryTime, unless zero, is the earlier TTL clock that the file's commit gives the region.
@@ -70,7 +72,11 @@ func (j *job) mergeRows(sources []merge.Source, next *sortedFile) ([]*pb.FileRef
 	if next.purges {
 		output = merge.NewEraser(j.ctx, next.deletingSources, older, retention, output)
 	}
-	if err := merge.Compact(j.ctx, sources, older, retention, output); err != nil {
+	compact := merge.Compact
+	if next.versions == pb.FileReference_VERSIONS_COMPLETE {
+		compact = merge.CompactVersions
+	}
+	if err := compact(j.ctx, sources, older, retention, output); err != nil {
 		return nil, err
 	}
 	olderFiles, err := cutter.finishOlderFile(next)
@@ -96,9 +102,9 @@ type rowSink struct {
 	expiries *expiryTracker
 	memory   jobMemory
 	// bufferBytes is the memory of the sink's buffers, without its index and filters.
-	bufferBytes     int64
-	hasRows         bool
-	rangeTombstones []row.Range
+	bufferBytes               int64
+	hasRows, hasIncompleteRow bool
+	rangeTombstones           []row.Range
 	// largestTombstoneBytes is the size of the tombstones of the row that has most.
 	largestTombstoneBytes int
 }
@@ -129,6 +135,7 @@ func (s *rowSink) Add(delta *row.Delta) error {
 		delta = rewritten
 	}
 	s.hasRows, s.largestTombstoneBytes = true, max(s.largestTombstoneBytes, len(delta.Tombstones))
+	s.hasIncompleteRow = s.hasIncompleteRow || delta.Flags&row.Complete == 0
 	s.expiries.startRow()
 	if err := s.admitCells(&delta.Row, delta.Flags&row.MultiTimestamp == 0); err != nil {
 		return err
@@ -186,6 +193,7 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 		HasOnlyRequests: s.isEmpty(),
 		HasNoResultData: !next.requestIDs.HasResultData(),
 		WriteTimestamp:  cmp.Or(next.writeTimestamp, expiryTime, 1),
+		Versions:        s.describeVersions(next),
 	}
 	if !reference.HasNoResultData {
 		reference.InheritedResultTime = next.inheritedResultTime

@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
+	"github.com/kobalt-grid/regiondb/internal/testing/model"
 )
 
 // exactNumber is a value, and the fraction digits of its text.
@@ -172,13 +173,22 @@ func (c *seriesComparison) requireErasure() {
 		for _, reference := range previous.Files {
 			c.visitStoredCells(reference.File, func(key string, cell row.Cell) {
 				family := c.schema.FindFamily(cell.Family)
-				isOverdue := family.TtlMicroseconds > 0 && family.MinVersions == 0 && cell.Timestamp+family.TtlMicroseconds < deadline
+				isOverdue := family.TtlMicroseconds > 0 && cell.Timestamp+family.TtlMicroseconds < deadline
+				if isOverdue && family.MinVersions > 0 {
+					isOverdue = !c.hasModelCell(key, cell)
+				}
 				if isOverdue || c.deletedCells[identifyCell(key, cell)] {
 					require.Failf(c.t, "obsolete cell on disk", "%#v, expired=%t, in %v of %v", identifyCell(key, cell), isOverdue, reference, previous)
 				}
 			})
 		}
 	}
+}
+
+func (c *seriesComparison) hasModelCell(key string, cell row.Cell) bool {
+	return slices.ContainsFunc(c.model.Scan(row.Range{Start: []byte(key), End: []byte(key + "\x00")}, &row.Selection{}), func(stored model.Row) bool {
+		return slices.ContainsFunc(stored.Cells, func(other row.Cell) bool { return identifyCell(key, other) == identifyCell(key, cell) })
+	})
 }
 
 // visitStoredCells ignores the bounds of the file's references.

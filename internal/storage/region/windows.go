@@ -100,5 +100,5 @@ func (c rowCutter) finishOlderFile(next *sortedFile) ([]*pb.FileReference, error
 	if c.older == nil || c.older.isEmpty() {
 		return nil, nil
 	}
-	return c.older.finishFile(&sortedFile{set: next.set, expiryTime: next.expiryTime, writeTimestamp: next.writeTimestamp, windowTimestamp: c.cutTimestamp})
+	return c.older.finishFile(&sortedFile{set: next.set, expiryTime: next.expiryTime, writeTimestamp: next.writeTimestamp, windowTimestamp: c.cutTimestamp, versions: next.versions})
 }

@@ -39,6 +39,16 @@ var windowMutants = []mutant{
 		"replication/wal", "WaitingReplaysShareOneRead",
 	},
 	{
+		"windows: a row that has got its older versions is purged from the older files",
+		"storage/region/versions.go", "case inputs.Start == 0:", "case true:",
+		"storage/region", "MinVersionsKeepsWindows",
+	},
+	{
+		"windows: a row that is too large to get its older versions merges all files",
+		"storage/region/versions.go", "&& s.hasIncompleteRow {", "&& false {",
+		"storage/region", "MinVersionsKeepsWindows",
+	},
+	{
 		"windows: overwritten windows are merged",
 		"storage/compaction/windows.go", "return overlapBytes > 0 &&", "return false &&",
 		"storage/region", "OverwrittenWindowsAreMerged",
