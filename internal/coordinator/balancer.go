@@ -27,6 +27,9 @@ const (
 	// attempt, and splitExemption how long after its owner found no split key.
 	failureExemption = 30 * time.Second
 	splitExemption   = 5 * time.Minute
+	// maxOutgoingMoveCount bounds the concurrent moves of a pass from one server. The writes of
+	// each region pause for a flush, which would otherwise wait for those of all the others.
+	maxOutgoingMoveCount = 6
 )
 
 // balancer moves, splits and coalesces the regions of live servers: to even out load, and to
@@ -101,8 +104,15 @@ func (b *balancer) registerSteps(planner *planning.Planner, plan planning.Balanc
 	for _, split := range plan.Splits {
 		addStep(split.Region.OwnerID, func() error { return b.executePlannedSplit(split, measuredSplits) }, split.Region.Route.RegionId)
 	}
+	slotsBySource := map[uint64]chan struct{}{}
 	for _, move := range plan.Moves {
+		if slotsBySource[move.Region.OwnerID] == nil {
+			slotsBySource[move.Region.OwnerID] = make(chan struct{}, maxOutgoingMoveCount)
+		}
+		slots := slotsBySource[move.Region.OwnerID]
 		addStep(move.Target.Id, func() error {
+			slots <- struct{}{}
+			defer func() { <-slots }()
 			return b.transitions.moveToReplicaSet(b.termCtx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
 		}, move.Region.Route.RegionId)
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// stabilizationDelay is how long the balancer leaves a region that has opened. Only the
-	// part of a split on a hot server moves sooner.
+	// stabilizationDelay is how long the balancer leaves a region that has opened. Only a
+	// new region on a hot server need not wait.
 	stabilizationDelay = 5 * time.Second
 	// A load that moves slowly through the key space ends up in the first or last part of every split. So for
 	// loadSplitMemory, that part is not split by load again while its neighbor has under minSiblingShare of its requests.
@@ -44,10 +44,12 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) planning.Balan
 			regionID, table := owned.Route.RegionId, snapshot.GetTable(owned.Route.TableId)
 			planner.AddStoredBytes(owned.Manifest)
 			region := &planning.Region{RatedRegion: planning.RatedRegion{Region: owned}, OwnerID: server.Id, HomeID: server.Id, IsPinned: true}
-			if open := sample.getRegion(regionID, owned.Route.Epoch); open.load.isMeasured {
+			if open := sample.getRegion(regionID, owned.Route.Epoch); open.load.windowCount > 0 {
 				b.describeRegion(region, open, table, now)
+				// The part of a split needs one window, since the load of the whole has lasted.
+				isNew := owned.Route.Cause == pb.RouteCause_ROUTE_CAUSE_SPLIT || owned.Route.Epoch == 1 && open.load.windowCount > 1
 				region.IsFresh = sample.time.Sub(open.firstSeen) < stabilizationDelay
-				region.IsPinned = region.IsFresh && owned.Route.Cause != pb.RouteCause_ROUTE_CAUSE_SPLIT || b.exemptions.Get(regionID) || table.GetState() != pb.Table_STATE_READY
+				region.IsPinned = region.IsFresh && !isNew || b.exemptions.Get(regionID) || table.GetState() != pb.Table_STATE_READY
 			} else {
 				region.RequestRate, region.PreviousRate = b.requestRates[regionID], b.requestRates[regionID]
 			}

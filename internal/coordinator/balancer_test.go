@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -194,6 +195,31 @@ func TestOneSplitSpreadsANewTableOverAllServers(t *testing.T) {
 		require.Len(t, f.countRegionsByServer(), 12)
 		require.EqualValues(t, 1, f.getLeaderCounters().SplitCount.Load())
 		f.requireRows()
+	})
+}
+
+func TestMoveOfASmallPartCopiesOnlyItsRows(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 1, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{BalancerPaused: true, CompactionPaused: true}))
+		value := make([]byte, 3000)
+		for index := range 320 {
+			rand.Read(value)
+			_, err := f.table.Mutate(t.Context(), client.NewMutation(formatKey(index)).Set(family, "q", value))
+			require.NoError(t, err)
+		}
+		for _, index := range []int{160, 80, 40} {
+			require.NoError(t, f.table.SplitRegion(t.Context(), formatKey(index)))
+		}
+		holders := f.listFileHolders(f.listRegions()[0])
+		for name := range f.Servers {
+			if !slices.Contains(holders, name) {
+				require.NoError(t, f.table.MoveRegion(t.Context(), formatKey(0), name))
+			}
+		}
+		manifests := f.listStoredManifests()
+		moved := manifests[slices.IndexFunc(manifests, func(manifest *pb.Manifest) bool { return manifest.RegionId == f.listRegions()[0].Route.RegionId })]
+		require.Len(t, moved.Files, 1)
+		require.InEpsilon(t, 40*len(value), moved.Files[0].File.SizeBytes, 0.2)
 	})
 }
 

@@ -22,7 +22,7 @@ type regionLoad struct {
 	// The current window began at startTime, with startCounts.
 	startTime    time.Time
 	startCounts  requestCounts
-	isMeasured   bool
+	windowCount  int
 	previousRate float64
 	// The rates of the latest window. scanCoreCount is the time of its scans as a fraction of its duration.
 	readRate, writeRate, scannedRowRate, scanCoreCount float64
@@ -42,15 +42,15 @@ func (l regionLoad) advanceWindow(report *pb.RegionReport, now time.Time) region
 	next := regionLoad{startTime: now, startCounts: requestCounts{report.ReadCount, report.WriteCount, report.ScannedRowCount, report.ScanMicroseconds}}
 	if l.startTime.IsZero() {
 		return next
-	} else if elapsed < minFirstLoadWindow || l.isMeasured && elapsed < minLoadWindow {
+	} else if elapsed < minFirstLoadWindow || l.windowCount > 0 && elapsed < minLoadWindow {
 		return l
 	}
 	start := l.startCounts
 	next.readRate, next.writeRate = getCountRate(start.readCount, report.ReadCount, elapsed), getCountRate(start.writeCount, report.WriteCount, elapsed)
 	next.scannedRowRate = getCountRate(start.scannedRowCount, report.ScannedRowCount, elapsed)
 	next.scanCoreCount = getCountRate(start.scanMicroseconds, report.ScanMicroseconds, elapsed) / 1e6
-	next.previousRate, next.isMeasured = next.getRate(), true
-	if l.isMeasured {
+	next.previousRate, next.windowCount = next.getRate(), l.windowCount+1
+	if l.windowCount > 0 {
 		next.previousRate = l.getRate()
 	}
 	return next

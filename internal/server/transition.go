@@ -44,6 +44,9 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 		// The preferred owner changes only with the route.
 		replicaIDs := placement.SetPreferredOwner(request.ReplicaServerIds, s.serverID)
 		replicaIDs = placement.SetPreferredOwner(replicaIDs, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
+		if !slices.Contains(owned.GetManifest().ReplicaServerIds, target.Id) {
+			_ = owned.RewriteSharedFiles(ctx) // After an error, the move copies those files whole.
+		}
 		if err := owned.owner.repairer.Relocate(ctx, owned.Region, replicaIDs); err != nil || target.Id == s.serverID {
 			return err
 		}

@@ -230,7 +230,7 @@ func (b *balancePass) addMove(region *Region, target *balanceServer, replicaIDs 
 		switch server := b.serversByID[serverID]; {
 		case server == nil:
 		case !slices.Contains(currentIDs, serverID):
-			server.copiedBytes += getCopyBytes(region)
+			server.copiedBytes += region.SizeBytes
 			server.Disk.addBytes(int64(region.SizeBytes))
 		case !slices.Contains(replicaIDs, serverID):
 			server.Disk.addBytes(-int64(region.SizeBytes))
@@ -238,12 +238,4 @@ func (b *balancePass) addMove(region *Region, target *balanceServer, replicaIDs 
 	}
 	b.IsPlanned[region] = true
 	b.Moves = append(b.Moves, Move{region, target.Candidate, replicaIDs, reason})
-}
-
-// getCopyBytes exceeds SizeBytes after a split, because a move copies whole files.
-func getCopyBytes(region *Region) (byteCount uint64) {
-	for _, reference := range region.Manifest.Files {
-		byteCount += reference.File.SizeBytes
-	}
-	return max(byteCount, region.SizeBytes)
 }

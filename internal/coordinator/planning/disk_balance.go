@@ -57,8 +57,8 @@ func compareFullness(a, b *Candidate) int {
 	return cmp.Compare(max(a.DiskState, pb.DiskState_DISK_STATE_HIGH), max(b.DiskState, pb.DiskState_DISK_STATE_HIGH))
 }
 
-// hasSpace reports whether target may become the owner of region.
-func (b *balancePass) hasSpace(target *balanceServer, region *Region) bool {
+// canStore reports whether target has the files of region, or may receive them.
+func (b *balancePass) canStore(target *balanceServer, region *Region) bool {
 	return !target.HasFullDisk() && (slices.Contains(region.Manifest.ReplicaServerIds, target.Id) ||
 		target.getUtilization(region.SizeBytes) <= b.meanUtilization+utilizationTolerance)
 }

@@ -139,7 +139,7 @@ func (b *balancePass) selectCountMove(table *regionCounts, target *balanceServer
 		// A move for the totals must not make its table less even.
 		if source == nil || !b.hasExcessRegion(table, source, target) || ownCounts[source.index] <= ownCounts[target.index] ||
 			best != nil && compareCounts(source, bestSource) < 0 ||
-			max(region.RequestRate, region.PreviousRate)*source.scale > room || !b.isMovable(region) || !b.hasSpace(target, region) {
+			max(region.RequestRate, region.PreviousRate)*source.scale > room || !b.isMovable(region) || !b.canStore(target, region) {
 			continue
 		}
 		idealRate := (source.rate - target.rate) / float64(table.counts[source.index]-table.counts[target.index])

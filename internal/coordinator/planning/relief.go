@@ -12,10 +12,14 @@ const (
 	maxPartCount, minPartRate, minPartShare = 128, 250, 0.04
 	// Only a region with minSplitShare of its server's load is split. If a smaller one fits nowhere, the cluster lacks capacity.
 	minSplitShare = 0.15
+	// It makes at most one part for each server, or in a small cluster about maxSmallPartCount.
+	maxSmallPartCount = 16
 	// A region with indivisibleShare of its requests on one row has no split that spreads them.
 	indivisibleShare = 0.9
 	// A saturated server keeps only the indivisible region that has isolationShare of its load.
 	isolationShare = 0.6
+	// So does a server whose requests on that region take isolationCoreCount, since one thread serves a row.
+	isolationCoreCount = 0.65
 	// Below idleCoreCount, not even one thread is saturated, so an indivisible region does not delay the others.
 	idleCoreCount = 0.6
 	// A region that no server has room for moves only if its target then has this share of the source's load.
@@ -33,7 +37,7 @@ func (b *balancePass) planRelief() {
 	for _, source := range sources {
 		slices.SortStableFunc(source.owned, func(left, right *Region) int { return cmp.Compare(right.RequestRate, left.RequestRate) })
 		moveCount := len(b.Moves)
-		if busiest := source.owned[0]; source.isSaturated && !isDivisible(busiest) && busiest.getSustainedRate()*source.scale > isolationShare*source.rate {
+		if busiest := source.owned[0]; needsIsolation(source, busiest) {
 			b.planIsolation(source, busiest)
 		} else {
 			b.planLoadSteps(source)
@@ -42,6 +46,12 @@ func (b *balancePass) planRelief() {
 			b.reliefTimes[source.Id], b.reliefTimes[move.Target.Id] = b.Time, b.Time
 		}
 	}
+}
+
+func needsIsolation(owner *balanceServer, region *Region) bool {
+	share := region.getSustainedRate() * owner.scale / owner.rate
+	return !isDivisible(region) && share > isolationShare &&
+		(owner.isSaturated || share*owner.Saturation.Utilization*owner.Saturation.ProcessorCount > isolationCoreCount)
 }
 
 func isDivisible(region *Region) bool {
@@ -73,7 +83,7 @@ func (b *balancePass) planIsolation(source *balanceServer, busiest *Region) {
 // planLoadSteps brings source down to its limit. It splits the regions that no server
 // has room for, and moves others only in a pass without such a split.
 func (b *balancePass) planLoadSteps(source *balanceServer) {
-	maxRate, maxMoveCount := b.getMaxRate(reliefLimit), 2*maxMovesPerServer
+	maxRate, maxMoveCount := b.getMaxRate(reliefLimit), min(max(2*maxMovesPerServer, len(b.servers)), maxUrgentMovesPerServer)
 	if source.isSaturated {
 		maxRate, maxMoveCount = min(b.meanRate, source.rate/demandFactor*reliefLimit.utilization), maxUrgentMovesPerServer
 	} else if saturation := source.Saturation; saturation.ProcessorCount > 0 && saturation.PeakUtilization*saturation.ProcessorCount < idleCoreCount && !isDivisible(source.owned[0]) {
@@ -124,7 +134,7 @@ func (b *balancePass) planLoadSplits(source *balanceServer, excessRate float64) 
 			// Three parts for the mean room leave slack for unequal ones. Many parts divide evenly among all servers.
 			partCount := int(min(math.Ceil(3*rate*float64(len(b.servers)-1)/totalRoom), rate/partRate, maxPartCount))
 			if partCount > len(b.servers) {
-				partCount = min(partCount, 4*len(b.servers)) / len(b.servers) * len(b.servers)
+				partCount = min(partCount, max(len(b.servers), maxSmallPartCount)) / len(b.servers) * len(b.servers)
 			}
 			b.addSplit(Split{region, true, max(partCount, 2)})
 			excessRate, splitCount = excessRate-rate, splitCount+1
@@ -136,7 +146,7 @@ func (b *balancePass) planLoadSplits(source *balanceServer, excessRate float64) 
 // selectReceiver returns the least loaded server that stays within maxRate and its processors, or nil.
 // It prefers one that needs no large copy.
 func (b *balancePass) selectReceiver(source *balanceServer, region *Region, maxRate float64) (best *balanceServer) {
-	rate, isLarge := region.RequestRate*source.scale, getCopyBytes(region) > smallRegionBytes
+	rate, isLarge := region.RequestRate*source.scale, region.SizeBytes > smallRegionBytes
 	// The share of an idle region keeps all of them from going to one server.
 	getScore := func(server *balanceServer) float64 {
 		score := server.rate + float64(server.moveCount)*max(b.meanRate, minExcessRate)/float64(len(source.owned))/2
@@ -150,7 +160,7 @@ func (b *balancePass) selectReceiver(source *balanceServer, region *Region, maxR
 	for _, server := range b.servers {
 		hasBudget := server.PendingStepCount < maxPendingStepCount && (server.hasBudget(maxUrgentMovesPerServer) || slices.Contains(region.Manifest.ReplicaServerIds, server.Id))
 		if hasBudget && !server.isHot && !server.IsConnectingClients && server.rate+rate <= maxRate && rate <= b.getProcessorRoom(server, reliefLimit) &&
-			b.hasSpace(server, region) && (best == nil || getScore(server) < getScore(best)) {
+			b.canStore(server, region) && (best == nil || getScore(server) < getScore(best)) {
 			best = server
 		}
 	}

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
@@ -38,6 +40,25 @@ func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
 	clipped.HasHeldRows = false
 	clearFinishedSchemaChange(clipped)
 	return clipped
+}
+
+// maxSharedFraction is the largest part of a file that RewriteSharedFiles rewrites. That costs more for each byte than a copy.
+const maxSharedFraction = 0.25
+
+// RewriteSharedFiles gives the region files of its own in place of those of which a split has left it a small part.
+func (r *Region) RewriteSharedFiles(ctx context.Context) error {
+	selectFile := func(manifest *pb.Manifest) compaction.Interval {
+		index := slices.IndexFunc(manifest.Files, func(reference *pb.FileReference) bool {
+			return float64(reference.ReferencedBytes) < maxSharedFraction*float64(reference.File.SizeBytes)
+		})
+		return compaction.Interval{Start: max(index, 0), End: index + 1}
+	}
+	for range r.GetManifest().Files {
+		if err := r.compactor.compactSelectedFiles(ctx, selectFile); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CoalesceManifests is the inverse of SplitManifest, for quiesced regions. The bounds
