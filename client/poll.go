@@ -165,9 +165,15 @@ func (p *poller) pollUntilAnswered(ctx context.Context, request *pb.PollRoutesRe
 	}
 }
 
-// pollServer sends one poll. If monitorServer or the watch cancels it, next is the server of the following one.
+type pollAnswer struct {
+	sender          *rpc.Client
+	hasServerChange bool
+	err             error
+}
+
+// pollServer sends one poll and its watch. If monitorServer cancels them, next is the server of the following one.
 // The connection's reader applies the answer, because requests wait for it.
-func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCount int, request *pb.PollRoutesRequest) (next *rpc.Client, err error) {
+func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCount int, request *pb.PollRoutesRequest) (next *rpc.Client, _ error) {
 	timeout := 2 * catalog.PollDuration
 	if request.IsStanding {
 		timeout += catalog.StandingPollDuration
@@ -175,31 +181,32 @@ func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCou
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	p.router.requestCount.Add(1)
-	result, watcher := make(chan error, 1), make(chan *rpc.Client, 1)
-	hasServerChange := false
-	poll := clientrpc.PollRoutes.Send(connection, request, func(update *pb.RouteUpdate, err error) {
+	answers := make(chan pollAnswer, 2)
+	receiveAnswer := func(sender *rpc.Client, update *pb.RouteUpdate, err error) {
 		if err == nil {
-			err, hasServerChange = p.applyUpdate(request, update), update.HasServerDelta && len(update.Servers) > 0
+			err = p.applyUpdate(request, update)
 		}
-		result <- err
+		answers <- pollAnswer{sender, update.GetHasServerDelta() && len(update.Servers) > 0, err}
 		cancel()
-	})
-	watch := p.watchServer(connection, func(reporter *rpc.Client) {
-		watcher <- reporter
-		cancel()
+	}
+	poll := clientrpc.PollRoutes.Send(connection, request, func(update *pb.RouteUpdate, err error) { receiveAnswer(connection, update, err) })
+	watch := p.watchServer(connection, request, func(watcher *rpc.Client, update *pb.RouteUpdate) {
+		p.router.requestCount.Add(1)
+		receiveAnswer(watcher, update, nil)
 	})
 	next = p.monitorServer(ctx, connection, moveCount, request.IsStanding)
 	watch.CancelCall()
 	if isCanceled, isSent := poll.CancelCall(); isCanceled {
-		err = &rpc.TransportError{Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: isSent, Err: cmp.Or(ctx.Err(), context.Canceled)}
-	} else if err = <-result; hasServerChange {
-		p.reporter = connection
+		answers <- pollAnswer{err: &rpc.TransportError{
+			Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: isSent, Err: cmp.Or(ctx.Err(), context.Canceled),
+		}}
 	}
-	if len(watcher) > 0 {
-		next = <-watcher
+	answer := <-answers
+	if answer.hasServerChange {
+		p.reporter = answer.sender
 	}
 	request.IsStanding = request.IsStanding && next != connection
-	return next, err
+	return next, answer.err
 }
 
 // pollUnprobedServer polls, in the background, a server that has refused a probe. Without a

@@ -76,19 +76,19 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, move
 	return nil
 }
 
-// watchServer asks a second server to report the departure of the poll's, which cannot report its
-// own. onDeparture then receives that second server, and must not block. A failure is not reported.
-func (p *poller) watchServer(polled *rpc.Client, onDeparture func(watcher *rpc.Client)) rpc.PendingCall {
+// watchServer asks a second server to answer poll if polled departs, which cannot report its own
+// failure. onAnswer must not block. It does not run for an error.
+func (p *poller) watchServer(polled *rpc.Client, poll *pb.PollRoutesRequest, onAnswer func(watcher *rpc.Client, update *pb.RouteUpdate)) rpc.PendingCall {
 	cache := p.router.cache.Load()
 	candidates := slices.DeleteFunc(p.router.listCandidates(), func(connection *rpc.Client) bool { return connection == polled })
 	for serverID, server := range cache.servers {
 		if server.connection != polled || !server.isLive || len(candidates) == 0 {
 			continue
 		}
-		request := &pb.WatchServerRequest{ServerId: serverID, LiveVersion: server.version, ClusterId: cache.clusterID}
-		return clientrpc.WatchServer.Send(candidates[0], request, func(_ *pb.Empty, err error) {
+		request := &pb.WatchServerRequest{ServerId: serverID, LiveVersion: server.version, Poll: poll}
+		return clientrpc.WatchServer.Send(candidates[0], request, func(update *pb.RouteUpdate, err error) {
 			if err == nil {
-				onDeparture(candidates[0])
+				onAnswer(candidates[0], update)
 			}
 		})
 	}

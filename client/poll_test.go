@@ -254,8 +254,10 @@ func TestWatchOfAStaleServerMovesNoPoll(t *testing.T) {
 		cluster.fabric.Heal()
 		time.Sleep(2 * suspicionDuration)
 		router := &table.client.router
+		poll := router.cache.Load().newPollRequest()
+		poll.SinceVersions[cluster.tableID] = 1 // Any server answers such a poll at once.
 		for range 20 {
-			watch := router.poller.watchServer(router.cache.Load().servers[2].connection, func(watcher *rpc.Client) {
+			watch := router.poller.watchServer(router.cache.Load().servers[2].connection, poll, func(watcher *rpc.Client, _ *pb.RouteUpdate) {
 				assert.Nil(t, watcher)
 			})
 			time.Sleep(time.Second)

@@ -16,6 +16,7 @@ import (
 type Replica struct {
 	applyMutex sync.Mutex
 	current    atomic.Pointer[Snapshot]
+	observers  []func(*Snapshot) // guarded by applyMutex
 }
 
 // NewReplica returns an empty replica at version 0.
@@ -35,6 +36,14 @@ func newEmptySnapshot(version int64) *Snapshot {
 
 // GetSnapshot returns the current snapshot without locking.
 func (r *Replica) GetSnapshot() *Snapshot { return r.current.Load() }
+
+// addObserver calls observe with the current snapshot and each later one. observe must not block.
+func (r *Replica) addObserver(observe func(*Snapshot)) {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	r.observers = append(r.observers, observe)
+	observe(r.GetSnapshot())
+}
 
 // WaitForVersion returns the current snapshot once it has at least version.
 func (r *Replica) WaitForVersion(ctx context.Context, version int64) (*Snapshot, error) {
@@ -81,6 +90,9 @@ func (r *Replica) Apply(delta *pb.CatalogDelta) error {
 	}
 	r.current.Store(&next)
 	close(previous.replaced)
+	for _, observe := range r.observers {
+		observe(&next)
+	}
 	return nil
 }
 

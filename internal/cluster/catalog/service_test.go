@@ -229,12 +229,11 @@ func BenchmarkFailoverOnAServer(b *testing.B) {
 		b.Run(fmt.Sprint(serverCount, " servers"), func(b *testing.B) {
 			replica := NewReplica()
 			require.NoError(b, errors.Join(replica.Apply(initial), replica.Apply(fence)))
-			fenced := replica.GetSnapshot()
-			orphans := listOrphanedRoutes(fenced)
+			service := NewService(ServiceConfig{Replica: replica})
+			fenced := service.events.current.Load()
 			for b.Loop() {
-				replica.current.Store(newUnreplacedCopy(fenced))
-				service := NewService(ServiceConfig{Replica: replica})
-				service.orphans.version, service.orphans.routes = fenced.version, slices.Clone(orphans)
+				replica.current.Store(newUnreplacedCopy(fenced.Snapshot))
+				service.events.current.Store(fenced)
 				require.NoError(b, replica.Apply(assignment))
 				require.Len(b, replica.GetSnapshot().ListRoutesOf(assignment.Routes[0].Incarnation, fenced.version), 130)
 				update, err := service.pollRoutes(b.Context(), request)

@@ -33,7 +33,7 @@ import (
 var (
 	LoadRoutes  = rpc.Procedure[*pb.LoadRoutesRequest, *pb.RouteUpdate]{Method: rpc.MethodLoadRoutes}
 	PollRoutes  = rpc.Procedure[*pb.PollRoutesRequest, *pb.RouteUpdate]{Method: rpc.MethodPollRoutes, IsPoll: true}
-	WatchServer = rpc.Procedure[*pb.WatchServerRequest, *pb.Empty]{Method: rpc.MethodWatchServer, IsPoll: true}
+	WatchServer = rpc.Procedure[*pb.WatchServerRequest, *pb.RouteUpdate]{Method: rpc.MethodWatchServer, IsPoll: true}
 	ListTables  = rpc.Procedure[*pb.ListTablesRequest, *pb.ListTablesResponse]{Method: rpc.MethodListTables}
 	Admin       = rpc.Procedure[*pb.AdminRequest, *pb.AdminResponse]{Method: rpc.MethodAdmin}
 	GetCounters = rpc.Procedure[*pb.Empty, *pb.ServerCounters]{Method: rpc.MethodGetCounters}

@@ -177,14 +177,14 @@ func (x *PollRoutesRequest) GetServersVersion() int64 {
 	return 0
 }
 
-// WatchServerRequest waits until a server is not live. It fails after two minutes.
+// WatchServerRequest becomes a poll once a server is not live. Otherwise it fails after two minutes.
 type WatchServerRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ServerId uint64                 `protobuf:"varint,1,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	// A catalog version at which that server was live.
 	LiveVersion int64 `protobuf:"varint,2,opt,name=live_version,json=liveVersion,proto3" json:"live_version,omitempty"`
-	// As in LoadRoutesRequest.
-	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The poll that the client has sent to that server.
+	Poll          *PollRoutesRequest `protobuf:"bytes,4,opt,name=poll,proto3" json:"poll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,11 +233,11 @@ func (x *WatchServerRequest) GetLiveVersion() int64 {
 	return 0
 }
 
-func (x *WatchServerRequest) GetClusterId() uint64 {
+func (x *WatchServerRequest) GetPoll() *PollRoutesRequest {
 	if x != nil {
-		return x.ClusterId
+		return x.Poll
 	}
-	return 0
+	return nil
 }
 
 // RouteUpdate answers a load or a poll, and is the detail of a redirect.
@@ -563,12 +563,11 @@ const file_regiondb_v1_routing_proto_rawDesc = "" +
 	"\x0fservers_version\x18\x04 \x01(\x03R\x0eserversVersion\x1a@\n" +
 	"\x12SinceVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"s\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8e\x01\n" +
 	"\x12WatchServerRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12!\n" +
-	"\flive_version\x18\x02 \x01(\x03R\vliveVersion\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xe9\x02\n" +
+	"\flive_version\x18\x02 \x01(\x03R\vliveVersion\x122\n" +
+	"\x04poll\x18\x04 \x01(\v2\x1e.regiondb.v1.PollRoutesRequestR\x04pollJ\x04\b\x03\x10\x04\"\xe9\x02\n" +
 	"\vRouteUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12<\n" +
 	"\x06routes\x18\x02 \x03(\v2$.regiondb.v1.RouteUpdate.RoutesEntryR\x06routes\x12-\n" +
@@ -622,16 +621,17 @@ var file_regiondb_v1_routing_proto_goTypes = []any{
 }
 var file_regiondb_v1_routing_proto_depIdxs = []int32{
 	8,  // 0: regiondb.v1.PollRoutesRequest.since_versions:type_name -> regiondb.v1.PollRoutesRequest.SinceVersionsEntry
-	9,  // 1: regiondb.v1.RouteUpdate.routes:type_name -> regiondb.v1.RouteUpdate.RoutesEntry
-	10, // 2: regiondb.v1.RouteUpdate.servers:type_name -> regiondb.v1.Server
-	11, // 3: regiondb.v1.ListTablesResponse.tables:type_name -> regiondb.v1.Table
-	12, // 4: regiondb.v1.Explanation.route:type_name -> regiondb.v1.Route
-	7,  // 5: regiondb.v1.Explanation.sources:type_name -> regiondb.v1.SourceTrace
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 1: regiondb.v1.WatchServerRequest.poll:type_name -> regiondb.v1.PollRoutesRequest
+	9,  // 2: regiondb.v1.RouteUpdate.routes:type_name -> regiondb.v1.RouteUpdate.RoutesEntry
+	10, // 3: regiondb.v1.RouteUpdate.servers:type_name -> regiondb.v1.Server
+	11, // 4: regiondb.v1.ListTablesResponse.tables:type_name -> regiondb.v1.Table
+	12, // 5: regiondb.v1.Explanation.route:type_name -> regiondb.v1.Route
+	7,  // 6: regiondb.v1.Explanation.sources:type_name -> regiondb.v1.SourceTrace
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_routing_proto_init() }

@@ -75,7 +75,7 @@ var takeoverMutants = []mutant{
 	},
 	{
 		"a watch reports only a departure that is newer than the client's catalog",
-		"cluster/catalog/service.go", "version := request.LiveVersion;", "version := int64(0);",
+		"cluster/catalog/polls.go", "WaitForVersion(waitContext, request.LiveVersion)", "WaitForVersion(waitContext, 0)",
 		"../client", "WatchOfAStaleServer",
 	},
 }
