@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 )
 
 const (
@@ -17,8 +18,9 @@ const (
 	flushGroupSize = 8
 )
 
-// replyFlusher encrypts and sends a burst of detached replies on all processors. The log completes
-// all writes on one goroutine, which would otherwise limit their rate; see journal/event-loops.md.
+// replyFlusher encrypts and sends a burst of detached replies on half of the processors. The log completes
+// all writes on one goroutine, which would otherwise limit their rate. On all processors, the burst would
+// stop the log and the reads until its end. See journal/request-cpu.md.
 type replyFlusher struct {
 	mutex           sync.Mutex
 	windowStartTime time.Duration
@@ -47,7 +49,8 @@ func (f *replyFlusher) tryQueueConnection(conn *serverConn) bool {
 	}
 	conn.isFlushQueued.Store(true)
 	f.queue = append(f.queue, conn)
-	if len(f.queue) > 2*flushGroupSize*f.goroutineCount && f.goroutineCount < runtime.GOMAXPROCS(0) {
+	if len(f.queue) > 2*flushGroupSize*f.goroutineCount && f.goroutineCount < max(1, runtime.GOMAXPROCS(0)/2) {
+		processors.SenderCount.Add(1)
 		f.goroutineCount++
 		go f.flushQueuedConnections()
 	}
@@ -62,6 +65,7 @@ func (f *replyFlusher) flushQueuedConnections() {
 		clear(f.queue[:count])
 		if f.queue = f.queue[count:]; count == 0 {
 			f.goroutineCount--
+			processors.SenderCount.Add(-1)
 			f.mutex.Unlock()
 			return
 		}

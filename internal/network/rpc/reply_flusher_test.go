@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 )
 
 // slowWriteConn takes writeDuration for each write.
@@ -25,7 +27,7 @@ func (c slowWriteConn) TryWrite(data []byte) (byteCount int, done bool) {
 	return len(data), true
 }
 
-func TestBurstOfDetachedRepliesIsWrittenOnAllProcessors(t *testing.T) {
+func TestBurstOfDetachedRepliesIsWrittenOnHalfOfTheProcessors(t *testing.T) {
 	const processorCount, connectionCount = 8, 2000
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
 	synctest.Test(t, func(t *testing.T) {
@@ -40,7 +42,9 @@ func TestBurstOfDetachedRepliesIsWrittenOnAllProcessors(t *testing.T) {
 			call.Detach().Reply(nil)
 		}
 		require.Equal(t, maxInlineFlushCount*writeDuration, time.Since(startTime), "time of the replying goroutine")
+		require.EqualValues(t, processorCount/2, processors.SenderCount.Load())
 		time.Sleep(2 * connectionCount * writeDuration / processorCount)
 		require.EqualValues(t, 2*connectionCount*headerBytes, writtenBytes.Load())
+		require.Zero(t, processors.SenderCount.Load())
 	})
 }

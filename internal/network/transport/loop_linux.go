@@ -166,9 +166,13 @@ func (l *eventLoop) startWorker() {
 	})
 }
 
+func (l *eventLoop) countBusyProcessors() int {
+	return l.workerCount + int(processors.SenderCount.Load())
+}
+
 func (l *eventLoop) leavesManyProcessors() bool {
 	processorCount := runtime.GOMAXPROCS(0)
-	return processorCount >= minHoldProcessorCount && 2*l.workerCount <= processorCount
+	return processorCount >= minHoldProcessorCount && 2*l.countBusyProcessors() <= processorCount
 }
 
 // ensureWorker follows a change that may leave the ready connections, or later events, without a worker.
@@ -278,7 +282,7 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	isBehind := l.first != nil && now-max(conn.readyTime, l.workerStartTime) > maxReadyDuration
 	switch {
 	case !isBehind && l.readyCount <= min(connectionsPerWorker*l.workerCount, maxEventCount/2):
-	case l.workerCount < runtime.GOMAXPROCS(0):
+	case l.countBusyProcessors() < runtime.GOMAXPROCS(0):
 		l.startWorker()
 	default:
 		processors.ReportShortage()
