@@ -18,9 +18,7 @@ type accumulator struct {
 	// cell is nil for a key part and for FunctionCountRows.
 	cell   *cellInput
 	filter *condition
-	// counts is for the two counts, and results for the other functions.
-	counts  []int64
-	results []schema.Value
+	*aggregateResults
 	// mask has the rows of the batch that count.
 	mask, maskBuffer []uint8
 }
@@ -45,7 +43,7 @@ func (a *accumulator) getResult(group int) schema.Value {
 }
 
 // addValue adds a value that is not NULL.
-func (a *accumulator) addValue(group int32, value *schema.Value) {
+func (a *accumulator) addValue(group int32, value schema.Value) {
 	if a.function <= FunctionCount {
 		a.counts[group]++
 		return
@@ -57,11 +55,11 @@ func (a *accumulator) addValue(group int32, value *schema.Value) {
 		}
 	} else if previous, isAlike := result.GetSmallCoefficient(); isSmall && isAlike && result.GetScale() == value.GetScale() {
 		if coefficient != previous && (coefficient < previous) == (a.function == FunctionMin) {
-			*result = *value
+			*result = value
 		}
 		return
 	}
-	*result = a.function.Combine(*result, *value)
+	*result = a.function.Combine(*result, value)
 }
 
 // addSpans adds rows of the batch, none of which is an exception.
@@ -94,7 +92,7 @@ func (r *Reducer) addKeyParts(a *accumulator, rows span) {
 	for ; index >= rows.start && index < rows.end; index += step {
 		if a.mask == nil || a.mask[index] != 0 {
 			r.loadVariable(int(index))
-			if a.addValue(rows.group, &r.values[a.column]); a.function != FunctionSum {
+			if a.addValue(rows.group, r.values[a.column]); a.function != FunctionSum {
 				return
 			}
 		}
@@ -105,11 +103,14 @@ func (r *Reducer) addKeyParts(a *accumulator, rows span) {
 const maxSummedMagnitude = math.MaxInt64 / columnar.MaxRowCount
 
 func (a *accumulator) addSums(spans []span) {
-	cell := a.cell
+	cell, numbers, mask, results := a.cell, a.cell.numbers, a.mask, a.results
 	scale, isDouble := int(cell.stored.Scale), cell.Type == schema.TypeDouble
 	for _, rows := range spans {
-		sum, magnitude, hasValue := sumNumbers(cell.numbers, a.mask, rows)
-		result := &a.results[rows.group]
+		result := &results[rows.group]
+		if rows.end-rows.start == 1 && (mask != nil && mask[rows.start] == 0 || result.AddCoefficient(numbers[rows.start], scale)) {
+			continue
+		}
+		sum, magnitude, hasValue := sumNumbers(numbers, mask, rows)
 		switch {
 		case !hasValue:
 		case magnitude > maxSummedMagnitude:
@@ -127,12 +128,21 @@ func (a *accumulator) addSums(spans []span) {
 	}
 }
 
-// sumNumbers also returns a number with every bit that the magnitude of an addend has.
+// sumNumbers also returns a number that is about as large as the largest magnitude of an addend, and not below it less one.
 func sumNumbers(numbers []int64, mask []uint8, rows span) (sum, magnitude int64, hasValue bool) {
 	numbers = numbers[rows.start:rows.end]
 	if mask == nil {
-		for _, number := range numbers {
-			sum, magnitude = sum+number, magnitude|(number^number>>63)
+		// Without negative numbers the union of their bits will do, and costs less.
+		for rest := numbers; len(rest) > 0; {
+			if len(rest) >= 4 {
+				sum, magnitude, rest = sum+(rest[0]+rest[1]+(rest[2]+rest[3])), magnitude|(rest[0]|rest[1]|(rest[2]|rest[3])), rest[4:]
+			} else {
+				sum, magnitude, rest = sum+rest[0], magnitude|rest[0], rest[1:]
+			}
+		}
+		if magnitude < 0 {
+			lowest, highest := columnar.FindExtremes(numbers)
+			magnitude = max(^lowest, highest)
 		}
 		return sum, magnitude, true
 	}
@@ -163,9 +173,8 @@ func (a *accumulator) addExtreme(rows span) {
 	// The maximum is the complement of the minimum of the complements.
 	flip, lowest := -int64(convertFlag(a.function == FunctionMax)), int64(math.MaxInt64)
 	if a.mask == nil {
-		for _, number := range numbers {
-			lowest = min(lowest, number^flip)
-		}
+		minimum, maximum := columnar.FindExtremes(numbers)
+		lowest = min(minimum^flip, maximum^flip)
 	} else {
 		mask := a.mask[rows.start:rows.end]
 		if bytes.IndexByte(mask, 1) < 0 {
@@ -176,6 +185,5 @@ func (a *accumulator) addExtreme(rows span) {
 			lowest = min(lowest, (numbers[index]^flip)&selection|math.MaxInt64&^selection)
 		}
 	}
-	value := a.cell.convertNumber(lowest ^ flip)
-	a.addValue(rows.group, &value)
+	a.addValue(rows.group, a.cell.convertNumber(lowest^flip))
 }

@@ -11,8 +11,6 @@ import (
 const (
 	// A shorter batch takes the row path.
 	minBatchRowCount = 4
-	// In a skip scan, a batch of minSparseRowCount rows decodes its own range of each vector.
-	minSparseRowCount = 16
 	// maxBatchValueCount bounds the rows of a batch times the terms.
 	maxBatchValueCount = 32 << 10
 )
@@ -33,21 +31,19 @@ type batchState struct {
 	block           *columnar.Block
 	blockGeneration uint64
 	// blockNumber counts the blocks that the page has entered.
-	blockNumber               int
-	batchStart, batchRowCount int
-	runs                      []keyRun
+	blockNumber int
+	// The rows before boundaryIndex precede the key filter's boundary of that number.
+	boundaryIndex, boundaryNumber int
+	batchStart, batchRowCount     int
+	runs                          []keyRun
 	// variables is empty until loadVariable fills it.
 	variables            []int64
-	bucketIDs            []int32
 	selected, exceptions []uint8
 	spans                []span
 	batchKey, nextKey    []byte
 
-	variableConditions        []*condition
-	variableKeys              []*operand
-	cellKeys                  []*cellInput
-	sharedWindow, shortWindow window
-	buckets                   []bucket
+	variableState
+	cellKeys []*cellInput
 	// generation increases when constantKeys, which are the group keys that a batch shares, change.
 	generation   int32
 	constantKeys []schema.Value
@@ -58,19 +54,22 @@ func (r *Reducer) ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end
 	block := vectors.Block
 	if r.output = buffer; r.vectors != vectors || r.block != block || r.blockGeneration != block.Generation {
 		r.vectors, r.block, r.blockGeneration, r.blockNumber = vectors, block, block.Generation, r.blockNumber+1
+		r.boundaryIndex = 0
 		for _, cell := range r.cells {
 			cell.enterBlock(vectors, r.blockNumber)
 		}
 	}
 	for start < end && !r.isFull {
 		r.batchKey = block.AppendKey(r.batchKey[:0], start)
-		isInside, stop := r.admitRow(r.batchKey), end
-		if len(r.keys.boundary) > 0 {
-			stop = max(min(block.SearchForward(start, r.keys.boundary), end), start+1)
-		} else if !r.keys.isLocated {
-			stop = start + 1
+		isInside := r.admitRow(r.batchKey)
+		if start >= r.boundaryIndex || r.boundaryNumber != r.keys.boundaryNumber {
+			if r.boundaryIndex, r.boundaryNumber = block.GetCount(), r.keys.boundaryNumber; !r.keys.isLocated {
+				r.boundaryIndex = start + 1
+			} else if len(r.keys.boundary) > 0 {
+				r.boundaryIndex = max(block.SearchForward(start, r.keys.boundary), start+1)
+			}
 		}
-		if !isInside {
+		if stop := min(r.boundaryIndex, end); !isInside {
 			start = stop
 		} else if r.readKey(r.batchKey) {
 			start = r.reduceBatch(start, r.findRuns(start, min(stop, start+max(maxBatchValueCount/r.termCount, 1))))
@@ -149,8 +148,12 @@ func (r *Reducer) reduceBatch(start, end int) int {
 	r.work += batchWork + count*r.termCount/vectorTermsPerWork
 	r.exceptions, r.selected = resizeSlice(r.exceptions, count), nil
 	fillMask(r.exceptions, count < minBatchRowCount)
+	neededEnd := r.boundaryIndex
+	if r.Skip.PartCount == 0 && neededEnd == r.block.GetCount() {
+		neededEnd = 0
+	}
 	for _, cell := range r.cells {
-		if cell.loadVectors(r.vectors, start, end, len(r.keys.boundary) > 0 && count >= minSparseRowCount); count >= minBatchRowCount {
+		if cell.loadVectors(r.vectors, start, end, neededEnd); count >= minBatchRowCount {
 			cell.markExceptions(r.exceptions)
 		}
 	}
@@ -184,7 +187,7 @@ func (r *Reducer) reduceBatch(start, end int) int {
 }
 
 func (r *Reducer) computeMasks() {
-	if r.fillFromWindows(); r.filter != nil {
+	if r.computeVariableResults(); r.filter != nil {
 		r.selected = r.computeMask(r.filter)
 	}
 	for _, a := range r.accumulators {
@@ -232,42 +235,47 @@ func (r *Reducer) loadRow(index int) {
 // addRows adds the batch's rows [start, end), none of which is an exception, to their groups.
 func (r *Reducer) addRows(start, end int) {
 	r.ValidRowCount += end - start
-	spans, selected, bucketIDs := r.spans[:0], r.selected, r.bucketIDs
-	for start < end {
-		if selected != nil && selected[start] == 0 { // A span starts with a selected row, so no group is empty.
-			length := bytes.IndexByte(selected[start:end], 1)
+	r.spans = resizeSlice(r.spans, end-start)
+	spanCount := 0
+	for ; start < end; spanCount++ {
+		if r.selected != nil && r.selected[start] == 0 { // A span starts with a selected row, so no group is empty.
+			length := bytes.IndexByte(r.selected[start:end], 1)
 			if length < 0 {
 				break
 			}
 			start += length
 		}
-		spanEnd := end
+		spanEnd, rows := end, &r.spans[spanCount]
 		if len(r.variableKeys) > 0 {
-			for spanEnd = start + 1; spanEnd < end && bucketIDs[spanEnd] == bucketIDs[start]; {
-				spanEnd++
-			}
+			spanEnd = findChange(r.batch.bucketIDs[:end], start)
 		}
-		var group int32
-		switch {
-		case len(r.cellKeys) > 0:
-			spanEnd, group = r.findCellSpan(start, spanEnd)
-		case len(r.variableKeys) == 0:
-			group = r.findGroup()
-		default:
-			known := &r.buckets[bucketIDs[start]]
-			if known.generation != r.generation {
-				r.loadVariable(start)
-				*known = bucket{r.findGroup(), r.generation}
-			}
-			group = known.group
+		if len(r.cellKeys) > 0 {
+			spanEnd, rows.group = r.findCellSpan(start, spanEnd)
+		} else if len(r.variableKeys) == 0 {
+			rows.group = r.findGroup()
+		} else if known := &r.buckets[r.batch.bucketIDs[start]]; known.generation == r.generation {
+			rows.group = known.group
+		} else {
+			r.loadVariable(start)
+			rows.group = r.findGroup()
+			known.group, known.generation = rows.group, r.generation
 		}
-		spans, start = append(spans, span{int32(start), int32(spanEnd), group}), spanEnd
+		rows.start, rows.end, start = int32(start), int32(spanEnd), spanEnd
 	}
-	if r.spans = spans; len(spans) > 0 {
-		for _, a := range r.accumulators {
-			r.addSpans(a, spans)
+	for _, a := range r.accumulators {
+		r.addSpans(a, r.spans[:spanCount])
+	}
+}
+
+// findChange returns the index of the first element after start that differs from it, or the length.
+func findChange[Element comparable](elements []Element, start int) int {
+	first := elements[start]
+	for index := start + 1; index < len(elements); index++ {
+		if elements[index] != first {
+			return index
 		}
 	}
+	return len(elements)
 }
 
 // findCellSpan returns the group of the row at start, and the first row up to end that has other cells in its group keys.
@@ -278,10 +286,8 @@ func (r *Reducer) findCellSpan(start, end int) (spanEnd int, group int32) {
 			r.values[cell.index], _ = cell.DecodeCell(cell.pending)
 		}
 		for _, vector := range [...][]int64{cell.codes, cell.numbers} {
-			for index := start + 1; vector != nil && index < end; index++ {
-				if vector[index] != vector[start] {
-					end = index
-				}
+			if vector != nil {
+				end = findChange(vector[:end], start)
 			}
 		}
 	}

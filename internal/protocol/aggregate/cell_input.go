@@ -48,16 +48,21 @@ type cellInput struct {
 	position    int
 	blockNumber int
 	hasNumbers  bool
+	// usesDictionary is set instead for a column such as a short text, which a block also stores as numbers.
+	usesDictionary bool
 	// codes and numbers are those of the batch. codes is nil if every row has a number, and so is present.
-	codes, numbers           []int64
-	present                  []uint8
+	codes, numbers []int64
+	present        []uint8
+	// codeBuffer and numberBuffer have the block's rows [decodedStart, decodedEnd).
 	codeBuffer, numberBuffer []int64
+	decodedStart, decodedEnd int
 	presentBuffer, text      []byte
+	dictionary               numberDictionary
 	exceptionalCodes         codeCache
 }
 
 func (c *cellInput) enterBlock(vectors *columnar.Vectors, blockNumber int) {
-	c.stored, c.blockNumber, c.hasNumbers = nil, blockNumber, false
+	c.stored, c.blockNumber, c.hasNumbers, c.decodedEnd = nil, blockNumber, false, 0
 	for rest := vectors.ColumnSet; rest != 0 && c.stored == nil; rest &= rest - 1 {
 		c.position = bits.TrailingZeros64(rest)
 		if column := &vectors.Block.Columns[c.position]; c.isFirst || bytes.Equal(column.Qualifier, c.Cell.Qualifier) && bytes.Equal(column.Family, c.Cell.Family) {
@@ -72,6 +77,9 @@ func (c *cellInput) enterBlock(vectors *columnar.Vectors, blockNumber int) {
 		c.hasNumbers = c.IsBinary && c.Type == schema.TypeBigint && c.stored.Length == 8
 	case c.stored.Kind == columnar.KindFloat:
 		c.hasNumbers = c.IsBinary && c.Type == schema.TypeDouble
+	}
+	if c.usesDictionary = c.stored != nil && c.stored.Kind != columnar.KindBytes && !c.hasNumbers && !c.needsNumbers; c.usesDictionary {
+		c.dictionary.enterBlock(c.stored.Format)
 	}
 }
 
@@ -103,32 +111,47 @@ func (c *cellInput) decodeCode(code int64) (_ schema.Value, fits bool) {
 	return c.DecodeCell(c.stored.GetString(code))
 }
 
-// loadVectors sets codes and numbers to those of the rows [start, end). If isSparse is set, it decodes no others.
-func (c *cellInput) loadVectors(vectors *columnar.Vectors, start, end int, isSparse bool) {
+// loadVectors sets codes and numbers to those of the rows [start, end). It decodes the whole block
+// if neededEnd is 0, and otherwise no row from there on.
+func (c *cellInput) loadVectors(vectors *columnar.Vectors, start, end, neededEnd int) {
 	c.codes, c.numbers = nil, nil
 	if c.stored == nil {
 		return
 	}
-	if hasCodes := !c.stored.HasOnlyNumbers(); hasCodes && isSparse {
-		c.codeBuffer = resizeSlice(c.codeBuffer, end-start)
-		c.stored.DecodeCodes(start, c.codeBuffer)
-		c.codes = c.codeBuffer
-	} else if hasCodes {
-		c.codes = vectors.GetCodes(c.position)[start:end]
+	hasCodes, hasNumbers := !c.stored.HasOnlyNumbers(), c.stored.Kind != columnar.KindBytes
+	if neededEnd == 0 {
+		if hasCodes {
+			c.codes = vectors.GetCodes(c.position)[start:end]
+		}
+		if hasNumbers {
+			c.numbers = vectors.GetNumbers(c.position)[start:end]
+		}
+		return
 	}
-	if hasNumbers := c.stored.Kind != columnar.KindBytes; hasNumbers && isSparse {
-		c.numberBuffer = resizeSlice(c.numberBuffer, end-start)
-		c.stored.DecodeNumbers(start, c.numberBuffer)
-		c.numbers = c.numberBuffer
-	} else if hasNumbers {
-		c.numbers = vectors.GetNumbers(c.position)[start:end]
+	if end > c.decodedEnd {
+		c.decodedStart, c.decodedEnd = start, neededEnd
+		if c.codeBuffer = resizeSlice(c.codeBuffer, convertFlag(hasCodes)*(neededEnd-start)); hasCodes {
+			c.stored.DecodeCodes(start, c.codeBuffer)
+		}
+		if c.numberBuffer = resizeSlice(c.numberBuffer, convertFlag(hasNumbers)*(neededEnd-start)); hasNumbers {
+			c.stored.DecodeNumbers(start, c.numberBuffer)
+		}
+	}
+	if hasCodes {
+		c.codes = c.codeBuffer[start-c.decodedStart : end-c.decodedStart]
+	}
+	if hasNumbers {
+		c.numbers = c.numberBuffer[start-c.decodedStart : end-c.decodedStart]
 	}
 }
 
 // markExceptions sets present, and sets exceptions for the rows whose cell only the row path can take.
 func (c *cellInput) markExceptions(exceptions []uint8) {
+	if c.usesDictionary {
+		c.markUnlistedNumbers(exceptions)
+	}
 	if c.present = nil; c.stored != nil && c.codes == nil {
-		if !c.hasNumbers {
+		if !c.hasNumbers && !c.usesDictionary {
 			fillMask(exceptions, true)
 		}
 		return
@@ -158,7 +181,7 @@ func (c *cellInput) markExceptions(exceptions []uint8) {
 
 func (c *cellInput) isExceptional(code int64) bool {
 	if code == columnar.CodeNumber {
-		return !c.hasNumbers
+		return !c.hasNumbers && !c.usesDictionary
 	} else if c.needsNumbers {
 		return true
 	}
@@ -179,6 +202,8 @@ func (c *cellInput) loadRow(index int, value *schema.Value) {
 		c.pending, c.isPending = c.stored.GetString(code), true
 	case c.hasNumbers:
 		*value = c.convertNumber(c.numbers[index])
+	case c.usesDictionary && c.dictionary.numbers[uint8(c.numbers[index])] == c.numbers[index]:
+		*value = c.dictionary.values[c.dictionary.indexes[uint8(c.numbers[index])]]
 	default:
 		c.text = c.stored.AppendValue(c.text[:0], c.numbers[index])
 		c.pending, c.isPending = c.text, true

@@ -45,6 +45,7 @@ type condition struct {
 	boundsFormat         columnar.Format
 	equalStart, equalEnd int64
 	hasBounds            bool
+	dictionaryResults    dictionaryResults
 	codeResults          codeCache
 }
 
@@ -107,7 +108,7 @@ func (c *condition) testValue(value schema.Value) bool {
 // computeMask returns the mask of the batch, which is valid until the next batch. That of an exception is arbitrary.
 func (r *Reducer) computeMask(c *condition) []uint8 {
 	if c.scope == scopeVariable {
-		return c.mask // fillFromWindows has set it.
+		return c.mask // computeVariableResults has set it.
 	}
 	switch c.mask = resizeSlice(c.mask, r.batchRowCount); {
 	case c.scope&^scopeConstant == 0:
@@ -131,6 +132,8 @@ func (c *condition) compareCells(cell *cellInput) {
 	}
 	if cell.hasNumbers {
 		c.compareNumbers(cell)
+	} else if cell.usesDictionary {
+		c.compareListedNumbers(cell)
 	}
 	if cell.codes == nil {
 		return

@@ -17,7 +17,9 @@ type keyFilter struct {
 	// boundary is the end of the scan. Neither applies until isLocated is set.
 	boundary            []byte
 	isInside, isLocated bool
-	window              row.Range
+	// boundaryNumber counts the boundaries.
+	boundaryNumber int
+	window         row.Range
 	// prefix is that of the last result, and has had prefixRowCount results.
 	prefix         []byte
 	prefixRowCount int
@@ -40,7 +42,7 @@ func (f *keyFilter) setBoundary(isInside bool, forward, reverse []byte) {
 	if f.plan.IsReverse {
 		forward = reverse
 	}
-	f.isInside, f.boundary = isInside, append(f.boundary[:0], forward...)
+	f.isInside, f.boundary, f.boundaryNumber = isInside, append(f.boundary[:0], forward...), f.boundaryNumber+1
 }
 
 func (f *keyFilter) locateKey(key []byte) {
@@ -64,7 +66,8 @@ func (f *keyFilter) locateKey(key []byte) {
 	if skip.PartCount > 0 {
 		prefix, isFound := f.plan.Schema.CutPrefix(key, skip.PartCount)
 		if !isFound { // The reducer decides on a key that does not fit.
-			f.isLocated, f.isInside, f.boundary = false, true, f.boundary[:0]
+			f.setBoundary(true, nil, nil)
+			f.isLocated = false
 			return
 		}
 		f.window = appendRange(f.window, prefix, skip.Rest)

@@ -94,6 +94,33 @@ func (o *operand) evaluateTime(microseconds int64) schema.Value {
 	}
 }
 
+// findLastEqual returns a number from microseconds on, up to which the operand does not change.
+func (o *operand) findLastEqual(microseconds int64) int64 {
+	if o.Function == TimeIdentity {
+		return microseconds
+	}
+	var shift int64
+	unit := o.Unit
+	if o.Function == timePeriodStart {
+		unit, shift = TimeUnit(o.query.Period), int64(convertFlag(o.query.IsIntervalEnd))
+	}
+	seconds := roundDown(microseconds-shift, microsecondsPerSecond) / microsecondsPerSecond
+	offset, length, origin := o.getOffset(seconds)*microsecondsPerSecond, int64(secondsPerDay*microsecondsPerSecond), int64(0)
+	switch {
+	case o.Function == TimeBin:
+		offset, length, origin = offset*int64(convertFlag(o.IsLocal)), o.Stride, o.Origin
+	case unit == UnitSecond:
+		length = microsecondsPerSecond
+	case unit == UnitMinute:
+		length = 60 * microsecondsPerSecond
+	case unit == UnitHour:
+		length = 3600 * microsecondsPerSecond
+	}
+	end := roundDown(microseconds-shift+offset-origin, length) + length + origin - offset
+	zoneEnd := min(o.zoneEndSeconds, math.MaxInt64/(2*microsecondsPerSecond)) * microsecondsPerSecond
+	return max(min(end, zoneEnd)-1+shift, microseconds)
+}
+
 // getOffset returns the UTC offset in seconds at a time.
 func (o *operand) getOffset(seconds int64) int64 {
 	if seconds < o.zoneStartSeconds || seconds >= o.zoneEndSeconds {

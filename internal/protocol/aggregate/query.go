@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
@@ -123,9 +124,13 @@ func (r *Reducer) readQueryKey(key []byte) error {
 		for start < maxEnd && key[start]-'0' > 9 {
 			start++
 		}
-		end, number := start, uint64(0)
-		for ; end < maxEnd && key[end]-'0' <= 9; end++ {
-			number = 10*number + uint64(key[end]-'0')
+		end := maxEnd
+		number, isAtEnd := columnar.ParseDigits(key[start:end])
+		if !isAtEnd {
+			for end = start; key[end]-'0' <= 9; {
+				end++
+			}
+			number, _ = columnar.ParseDigits(key[start:end])
 		}
 		extraCount := end - start - secondsDigitCount
 		if extraCount < 0 || extraCount > 9 || extraCount%3 != 0 {

@@ -11,9 +11,9 @@ import (
 
 const (
 	// A page ends after maxPageWork, which is about as many nanoseconds. The others are the cost of a batch,
-	// and those of one term in a row, in an element of a window, and in a vector.
-	maxPageWork                                        = 2_000_000
-	batchWork, rowWork, windowWork, vectorTermsPerWork = 200, 20, 10, 2
+	// and those of one term in a row, in an interval of the variable, and in a vector.
+	maxPageWork                                          = 2_000_000
+	batchWork, rowWork, intervalWork, vectorTermsPerWork = 200, 20, 10, 2
 	// A page also ends when its results have maxResultBytes, where a value of a group counts for groupValueBytes.
 	maxResultBytes, groupValueBytes = 1 << 20, 48
 )
@@ -52,12 +52,11 @@ type Reducer struct {
 	rowIndex int
 	batchState
 
-	// groupValues has the keys of each group, in the order of their first rows.
-	groupValues, rowKeys []schema.Value
-	groupsByIdentity     map[string]int32
-	groupCount           int32
-	lastGroup            int32
-	identity             []byte
+	*groupStorage
+	rowKeys    []schema.Value
+	groupCount int32
+	lastGroup  int32
+	identity   []byte
 
 	output                         []byte
 	resultCount, resultBytes, work int
@@ -69,7 +68,7 @@ type Reducer struct {
 
 // NewReducer returns the reducer of a valid plan.
 func NewReducer(plan *Plan) *Reducer {
-	r := &Reducer{Plan: *plan, variable: -1, lastGroup: -1}
+	r := &Reducer{Plan: *plan, variable: -1, lastGroup: -1, groupStorage: groupStoragePool.Get().(*groupStorage)}
 	r.keys.plan, r.generation = &r.Plan, 1
 	if r.Schema != nil {
 		last := r.Schema.KeyParts[len(r.Schema.KeyParts)-1]
@@ -92,7 +91,7 @@ func NewReducer(plan *Plan) *Reducer {
 	for _, key := range r.GroupKeys {
 		compiled := r.compileOperand(key)
 		if r.groupKeys = append(r.groupKeys, compiled); key.Column == r.variable {
-			r.variableKeys = append(r.variableKeys, compiled)
+			r.variableKeys, r.intervalKeys = append(r.variableKeys, compiled), append(r.intervalKeys, 0)
 		} else if cell := r.findCell(key.Column); cell != nil {
 			r.cellKeys = append(r.cellKeys, cell)
 		}
@@ -105,7 +104,10 @@ func NewReducer(plan *Plan) *Reducer {
 				a.cell.needsNumbers = true
 			}
 		}
-		r.accumulators = append(r.accumulators, a)
+		if len(r.accumulators) == len(r.aggregateResults) {
+			r.aggregateResults = append(r.aggregateResults, new(aggregateResults))
+		}
+		a.aggregateResults, r.accumulators = r.aggregateResults[len(r.accumulators)], append(r.accumulators, a)
 	}
 	slices.SortFunc(r.cells, func(a, b *cellInput) int { return a.Cell.Compare(b.Cell) })
 	return r
@@ -125,6 +127,9 @@ func (r *Reducer) compileOperand(o Operand) *operand {
 	compiled := &operand{Operand: o, query: r.Query}
 	if !o.isColumn() {
 		compiled.location, _ = loadLocation(o.TimeZone) // Validate has loaded it.
+	}
+	if o.Column == r.variable {
+		r.variableOperands = append(r.variableOperands, compiled)
 	}
 	return compiled
 }
@@ -275,7 +280,7 @@ func (r *Reducer) reduceValues() {
 	} else if isSelected {
 		group := r.findGroup()
 		for _, a := range r.accumulators {
-			if value := &r.values[a.column]; (a.cell == nil || !value.IsNull()) && (a.filter == nil || a.filter.evaluate(r.values)) {
+			if value := r.values[a.column]; (a.cell == nil || !value.IsNull()) && (a.filter == nil || a.filter.evaluate(r.values)) {
 				if a.function > FunctionSum {
 					r.resultBytes += max(len(value.GetText())-len(a.results[group].GetText()), 0)
 				}
@@ -305,73 +310,6 @@ func (r *Reducer) appendRow() {
 	if r.PrefixLimit > 0 {
 		r.keys.countResult(r.getKey())
 	}
-}
-
-func (r *Reducer) evaluateGroupKeys() {
-	for index, key := range r.groupKeys {
-		r.rowKeys[index] = key.evaluate(r.values[key.Column])
-	}
-}
-
-func (r *Reducer) getGroupKeys(group int32) []schema.Value {
-	return r.groupValues[int(group)*len(r.rowKeys):][:len(r.rowKeys)]
-}
-
-// findGroup returns the group of the current values, which it adds if necessary.
-func (r *Reducer) findGroup() int32 {
-	if r.evaluateGroupKeys(); r.lastGroup >= 0 && slices.Equal(r.rowKeys, r.getGroupKeys(r.lastGroup)) {
-		return r.lastGroup
-	}
-	if r.Query == nil { // The rows of a Query's group are adjacent.
-		r.identity = r.identity[:0]
-		for _, value := range r.rowKeys {
-			r.identity = value.AppendIdentity(r.identity)
-		}
-		var isFound bool
-		if r.lastGroup, isFound = r.groupsByIdentity[string(r.identity)]; isFound {
-			return r.lastGroup
-		}
-		if r.groupsByIdentity == nil {
-			r.groupsByIdentity = map[string]int32{}
-		}
-		r.groupsByIdentity[string(r.identity)] = r.groupCount
-	}
-	r.lastGroup, r.groupCount, r.groupValues = r.groupCount, r.groupCount+1, append(r.groupValues, r.rowKeys...)
-	for _, value := range r.rowKeys {
-		r.resultBytes += groupValueBytes + len(value.GetText())
-	}
-	for _, a := range r.accumulators {
-		r.resultBytes += groupValueBytes
-		a.addGroup()
-	}
-	return r.lastGroup
-}
-
-// FinishPage appends the groups. Its error names the first row that does not fit, before which the page ends.
-func (r *Reducer) FinishPage(buffer []byte) ([]byte, error) {
-	if r.resultBytes > row.MaxRowBytes+2*maxResultBytes {
-		r.ValidRowCount = 0
-		return buffer, errResultTooLarge
-	}
-	for index := range r.groupCount {
-		if r.Query != nil {
-			r.identity = appendGroupPrefix(r.identity[:0], r.getGroupKeys(index))
-			group := Group{Prefix: r.identity, Count: r.accumulators[0].counts[index]}
-			if numbers := r.accumulators[1:]; len(numbers) > 0 {
-				group.Sum, group.Min, group.Max = numbers[0].results[index], numbers[1].results[index], numbers[2].results[index]
-			}
-			buffer = group.appendEncoding(buffer)
-			continue
-		}
-		buffer = appendNumbers(buffer, len(r.groupKeys)+len(r.accumulators))
-		for _, value := range r.getGroupKeys(index) {
-			buffer = value.AppendEncoding(buffer)
-		}
-		for _, a := range r.accumulators {
-			buffer = a.getResult(int(index)).AppendEncoding(buffer)
-		}
-	}
-	return buffer, r.err
 }
 
 // GetResumeKey returns where the next page of keys starts, given where the scan of this one has stopped.

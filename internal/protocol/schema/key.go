@@ -6,6 +6,8 @@ import (
 	"math"
 	"strconv"
 	"strings"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 )
 
 // KeyPart is a placeholder of the key template.
@@ -68,16 +70,13 @@ func (s *Schema) decodePart(part *KeyPart, text []byte, value *Value) (fits bool
 		*value, fits = column.DecodeCell(text)
 		return fits && bytes.Equal(strconv.AppendInt(canonical[:0], value.small, 10), text)
 	}
-	var number int64
-	for _, character := range text {
-		digit := int64(character - '0')
-		if digit > 9 || number >= math.MaxInt64/10 && number > (math.MaxInt64-digit)/10 {
-			return false
-		}
-		number = 10*number + digit
+	number, fits := columnar.ParseDigits(text)
+	*value = Value{Type: column.Type, small: int64(number) * part.Multiplier}
+	if fits && len(text) > maxSmallDigitCount { // It may have overflowed.
+		_, err := strconv.ParseInt(string(text), 10, 64)
+		return err == nil
 	}
-	*value = Value{Type: column.Type, small: number * part.Multiplier}
-	return true
+	return fits
 }
 
 // GetMaxNumber returns the highest number that the digits of a part with a Width can hold.
@@ -105,7 +104,7 @@ func (s *Schema) AppendPart(key []byte, index int, value Value) (_ []byte, fits 
 	switch number := value.trimScale(); {
 	case value.Type == TypeText || value.Type == TypeBytea:
 		key = append(key, value.text...)
-	case value.IsNull() || number.large != nil || number.scale > 0 || number.small%part.Multiplier != 0:
+	case value.IsNull() || number.isLarge() || number.scale > 0 || number.small%part.Multiplier != 0:
 		return key, false
 	default:
 		key = part.AppendDigits(key, number.small/part.Multiplier)

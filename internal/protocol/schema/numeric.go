@@ -35,13 +35,15 @@ func NewNumeric(coefficient int64, scale int) Value {
 	return Value{Type: TypeNumeric, small: coefficient, scale: int32(scale)}
 }
 
-// NewLargeNumeric is NewNumeric for any coefficient, which the caller must not change afterwards.
+// NewLargeNumeric is NewNumeric for any coefficient.
 func NewLargeNumeric(coefficient *big.Int, scale int) Value {
 	if coefficient.IsInt64() {
 		return NewNumeric(coefficient.Int64(), scale)
 	}
-	return Value{Type: TypeNumeric, large: coefficient, scale: int32(scale)}
+	return Value{Type: TypeNumeric, small: int64(coefficient.Sign()), text: string(coefficient.Bytes()), scale: int32(scale)}
 }
+
+func (v Value) isLarge() bool { return v.text != "" }
 
 // GetScale returns the number of fraction digits of a numeric or a bigint.
 func (v Value) GetScale() int { return int(v.scale) }
@@ -99,17 +101,19 @@ func (v Value) removeNegativeScale() Value {
 func (v Value) GetCoefficient(scale int) (coefficient int64, fits bool) {
 	shift := scale - int(v.scale)
 	if shift == 0 || shift > maxSmallDigitCount {
-		return v.small, v.large == nil && shift == 0
+		return v.small, !v.isLarge() && shift == 0
 	}
 	high, low := bits.Mul64(uint64(max(v.small, -v.small)), uint64(powersOfTen[shift]))
-	return v.small * powersOfTen[shift], v.large == nil && high == 0 && low <= math.MaxInt64
+	return v.small * powersOfTen[shift], !v.isLarge() && high == 0 && low <= math.MaxInt64
 }
 
 // GetLargeCoefficient is GetCoefficient for any size. The caller owns the result.
 func (v Value) GetLargeCoefficient(scale int) *big.Int {
 	coefficient := big.NewInt(v.small)
-	if v.large != nil {
-		coefficient.Set(v.large)
+	if v.isLarge() {
+		if coefficient.SetBytes([]byte(v.text)); v.small < 0 {
+			coefficient.Neg(coefficient)
+		}
 	}
 	for shift := scale - int(v.scale); shift > 0; shift -= maxSmallDigitCount {
 		coefficient.Mul(coefficient, big.NewInt(powersOfTen[min(shift, maxSmallDigitCount)]))
@@ -131,7 +135,7 @@ func AddNumerics(a, b Value) Value {
 }
 
 func compareNumerics(a, b Value) int {
-	if a.large == nil && b.large == nil && a.scale == b.scale {
+	if !a.isLarge() && !b.isLarge() && a.scale == b.scale {
 		return cmp.Compare(a.small, b.small)
 	}
 	scale := int(max(a.scale, b.scale))
@@ -145,14 +149,14 @@ func compareNumerics(a, b Value) int {
 
 // trimScale removes the trailing zeros of the fraction.
 func (v Value) trimScale() Value {
-	for v.large != nil && v.scale > 0 {
-		quotient, remainder := new(big.Int).QuoRem(v.large, big.NewInt(10), new(big.Int))
+	for v.isLarge() && v.scale > 0 {
+		quotient, remainder := new(big.Int).QuoRem(v.GetLargeCoefficient(int(v.scale)), big.NewInt(10), new(big.Int))
 		if remainder.Sign() != 0 {
 			break
 		}
 		v = NewLargeNumeric(quotient, int(v.scale)-1)
 	}
-	for v.large == nil && v.scale > 0 && v.small%10 == 0 {
+	for !v.isLarge() && v.scale > 0 && v.small%10 == 0 {
 		v.small, v.scale = v.small/10, v.scale-1
 	}
 	return v
@@ -161,8 +165,8 @@ func (v Value) trimScale() Value {
 // formatNumeric returns decimal text without an exponent. It keeps trailing zeros.
 func (v Value) formatNumeric() string {
 	digits, scale := strconv.FormatInt(v.small, 10), int(v.scale)
-	if v.large != nil {
-		digits = v.large.String()
+	if v.isLarge() {
+		digits = v.GetLargeCoefficient(scale).String()
 	}
 	if scale == 0 {
 		return digits
@@ -178,8 +182,8 @@ func (v Value) formatNumeric() string {
 // AppendNumeric appends what ReadNumeric reads. A bigint or NULL counts as a numeric.
 func (v Value) AppendNumeric(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(v.scale))
-	if v.large != nil {
-		return row.AppendBytes(buffer, v.large.Append(nil, 10))
+	if v.isLarge() {
+		return row.AppendBytes(buffer, v.GetLargeCoefficient(int(v.scale)).Append(nil, 10))
 	}
 	return binary.AppendUvarint(row.AppendBytes(buffer, nil), uint64(v.small))
 }
@@ -204,7 +208,7 @@ func ReadNumeric(decoder *row.Decoder) (_ Value, isValid bool) {
 // coefficient / 10^scale if v is a numeric of that scale and the sum fits, and reports whether it did.
 func (v *Value) AddCoefficient(coefficient int64, scale int) bool {
 	sum := v.small + coefficient
-	if v.Type != TypeNumeric || v.large != nil || int(v.scale) != scale || (sum < v.small) != (coefficient < 0) {
+	if v.Type != TypeNumeric || v.isLarge() || int(v.scale) != scale || (sum < v.small) != (coefficient < 0) {
 		return false
 	}
 	v.small = sum
@@ -212,6 +216,6 @@ func (v *Value) AddCoefficient(coefficient int64, scale int) bool {
 }
 
 // GetSmallCoefficient is GetCoefficient for the value's own scale. It reports false for other types too.
-func (v *Value) GetSmallCoefficient() (coefficient int64, isSmall bool) {
-	return v.small, v.large == nil && (v.Type == TypeNumeric || v.Type == TypeBigint)
+func (v Value) GetSmallCoefficient() (coefficient int64, isSmall bool) {
+	return v.small, !v.isLarge() && (v.Type == TypeNumeric || v.Type == TypeBigint)
 }

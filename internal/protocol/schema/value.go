@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
-	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -36,10 +35,10 @@ func (t Type) String() string { return typeNames[min(t, TypeTimestamp)] }
 // Value is an immutable typed value. The zero Value is NULL. Each getter is only for its own types.
 type Value struct {
 	Type Type
-	// A numeric is coefficient / 10^scale. Its coefficient is large, or small if large is nil.
+	// A numeric is coefficient / 10^scale. Its coefficient is small, unless text has its big-endian
+	// magnitude and small its sign. With four fields and 32 bytes, a Value stays in registers.
 	scale int32
 	small int64
-	large *big.Int
 	text  string
 }
 

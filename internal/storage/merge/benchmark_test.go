@@ -116,6 +116,8 @@ func (s *store) readPages(selection *row.Selection, reduction *aggregate.Query, 
 		require.NoError(s.t, err)
 		if reducer, isReduced := page.GetReducer().(*aggregate.Reducer); isReduced {
 			resumeKey, isLastPage = reducer.GetResumeKey(keys, resumeKey, isLastPage)
+			_, err = reducer.FinishPage(page.GetBuffer())
+			require.NoError(s.t, err)
 		}
 		if page.PermitsSeries && 2*page.GetSeriesBytes() < len(page.GetPage()) {
 			compact, _ = codec.AppendCompactPage(compact[:0], page.GetPage())
