@@ -98,21 +98,36 @@ func (q *Queue) RemoveWaiter(waiter *Waiter) {
 func (q *Queue) AdmitNext() bool { return q.admitWaiter() != nil }
 
 func (q *Queue) admitWaiter() *Waiter {
-	for q.waiterCount > 0 {
-		now := time.Now()
-		q.decayCounts(now)
-		waiter := q.popNext(now)
-		if q.shouldRefuse(waiter, now) {
-			q.decideWaiter(waiter, ErrDeadline)
-			continue
-		}
-		if q.isBegunTurn = !waiter.terms.HasBegun; q.isBegunTurn {
-			q.admissionCount++
-		}
-		q.decideWaiter(waiter, nil)
-		return waiter
+	if q.waiterCount == 0 {
+		return nil
 	}
-	return nil
+	now := time.Now()
+	q.decayCounts(now)
+	var waiter *Waiter
+	switch begun, fresh := q.findCandidate(&q.begun, now), q.findCandidate(&q.fresh, now); {
+	case begun != nil && (fresh == nil || q.isBegunTurn || begun.isUrgent(now) && !q.isStarved(fresh, now)):
+		waiter = q.begun.popWaiter(time.Time{})
+	case fresh == nil:
+		return nil
+	case q.isDraining():
+		waiter = q.fresh.popWaiter(now.Add(-maxSheddingWait))
+	default:
+		waiter = q.fresh.popWaiter(time.Time{})
+	}
+	if q.isBegunTurn = !waiter.terms.HasBegun; q.isBegunTurn {
+		q.admissionCount++
+	}
+	q.decideWaiter(waiter, nil)
+	return waiter
+}
+
+// findCandidate refuses waiters until it has the next one that may start, or nil. A refusal takes no turn.
+func (q *Queue) findCandidate(waiters *roundRobin, now time.Time) *Waiter {
+	waiter := waiters.findOldest()
+	for ; waiter != nil && q.shouldRefuse(waiter, now); waiter = waiters.findOldest() {
+		q.decideWaiter(waiter, ErrDeadline)
+	}
+	return waiter
 }
 
 func (q *Queue) decideWaiter(waiter *Waiter, err error) {
@@ -127,17 +142,6 @@ func (q *Queue) decayCounts(now time.Time) {
 }
 
 func (q *Queue) isDraining() bool { return q.arrivalCount < drainRatio*q.admissionCount }
-
-func (q *Queue) popNext(now time.Time) *Waiter {
-	begun, fresh := q.begun.findOldest(), q.fresh.findOldest()
-	if fresh == nil || begun != nil && (q.isBegunTurn || begun.isUrgent(now) && !q.isStarved(fresh, now)) {
-		return q.begun.popWaiter(time.Time{})
-	}
-	if q.isDraining() {
-		return q.fresh.popWaiter(now.Add(-maxSheddingWait))
-	}
-	return q.fresh.popWaiter(time.Time{})
-}
 
 func (w *Waiter) isUrgent(now time.Time) bool {
 	return now.Sub(w.arrivalTime) > min(w.terms.Timeout/urgencyDivisor, maxSheddingWait)

@@ -53,6 +53,19 @@ func (l *Limiter) AcquireInTime(ctx context.Context, terms admission.Terms, keys
 	return waiter.Err
 }
 
+// YieldInTime lets the other runnable goroutines run, and fails as AcquireInTime does. Its callers
+// hold no slot while they work, but only as many as there are slots wait in the runtime's run queue.
+func (l *Limiter) YieldInTime(ctx context.Context, terms admission.Terms, key any) error {
+	if !l.TryAcquire() {
+		if err := l.AcquireInTime(ctx, terms, key); err != nil {
+			return err
+		}
+	}
+	runtime.Gosched()
+	l.Release()
+	return nil
+}
+
 // TryAcquire takes a slot only if that needs no wait.
 func (l *Limiter) TryAcquire() bool {
 	l.mutex.Lock()

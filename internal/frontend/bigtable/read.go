@@ -16,6 +16,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -27,13 +28,14 @@ const multiGetSize = 128
 // rowReader answers one ReadRows call.
 type rowReader struct {
 	readMemory
-	writer     chunkWriter
-	table      *client.Table
-	budget     *admission.Budget
-	plan       filter.Plan
-	isReversed bool
-	rowLimit   int64
-	counts     bigtablepb.ReadIterationStats
+	writer      chunkWriter
+	table       *client.Table
+	budget      *admission.Budget
+	bulkLimiter *processors.Limiter
+	plan        filter.Plan
+	isReversed  bool
+	rowLimit    int64
+	counts      bigtablepb.ReadIterationStats
 	// batchSize is the most keys or ranges that the next fetch reads.
 	batchSize int
 	// lastKey is the key up to which the row set is complete, or empty.
@@ -51,7 +53,7 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	if request.RowsLimit < 0 {
 		return newInvalidError("rows_limit=%d is negative", request.RowsLimit)
 	}
-	r := &rowReader{budget: s.budget, isReversed: request.Reversed, rowLimit: cmp.Or(request.RowsLimit, math.MaxInt64)}
+	r := &rowReader{budget: s.budget, bulkLimiter: &s.bulkLimiter, isReversed: request.Reversed, rowLimit: cmp.Or(request.RowsLimit, math.MaxInt64)}
 	r.table = admitDecodedRows(table.Table, s.budget, r.reserveRow)
 	r.plan, err = filter.Compile(request.Filter)
 	if err != nil {
@@ -59,6 +61,9 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	}
 	ranges, err := filter.ListRanges(request.Rows, r.plan.Keys)
 	if err != nil {
+		return err
+	}
+	if err := r.admitRead(ctx, ranges); err != nil {
 		return err
 	}
 	// Otherwise the owner checks the table and the families with each read.
@@ -71,7 +76,7 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	r.progress, r.writer.callMemory = newReadProgress(ctx, ranges), &r.reservation
 	defer r.releaseMemory(ctx)
 	// The rows before an error are sent too, so that a retry continues after them.
-	err = cmp.Or(r.readRanges(ctx, ranges), r.writer.flushChunks())
+	err = cmp.Or(preventRetry(ctx, r.readRanges(ctx, ranges)), r.writer.flushChunks())
 	if err != nil || request.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
 		return err
 	}
@@ -230,6 +235,11 @@ func (r *rowReader) scanRows(ctx context.Context, keys client.Range, options cli
 
 // sendRow has no effect if it returns errPaused.
 func (r *rowReader) sendRow(ctx context.Context, stored client.Row) error {
+	if (r.counts.RowsSeenCount+1)%quantumRowCount == 0 && r.bulkLimiter != nil {
+		if err := waitForQuantum(ctx, r.bulkLimiter, true); err != nil {
+			return err
+		}
+	}
 	rowBytes := estimateRowBytes(stored)
 	if err := r.reserveRow(rowBytes); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -52,8 +53,9 @@ type transportStream interface {
 // admittedStream is a call with one request, whose memory it reserves.
 type admittedStream struct {
 	grpc.ServerStream
-	ctx    context.Context
-	memory admission.Reservation
+	ctx         context.Context
+	memory      admission.Reservation
+	bulkLimiter *processors.Limiter
 }
 
 // Context implements grpc.ServerStream.
@@ -70,6 +72,11 @@ func (s *admittedStream) RecvMsg(request any) error {
 	isCompressed, length := header[0] != 0, int(binary.BigEndian.Uint32(header[1:]))
 	if err := s.checkRequestLength(length); err != nil {
 		return err
+	}
+	if length >= minBulkRequestBytes {
+		if err := admitBulkRequest(ctx, s.bulkLimiter); err != nil {
+			return err
+		}
 	}
 	assumedBytes := estimateRequestBytes(length, min(length/assumedElementSpacing, maxAssumedElementCount))
 	if err := s.memory.Acquire(ctx, assumedBytes, admissionTimeout); err != nil {

@@ -30,6 +30,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -90,6 +91,7 @@ type Server struct {
 	serving            sync.WaitGroup
 	health             *health.Server
 	budget             *admission.Budget
+	bulkLimiter        processors.Limiter
 	// writeTimes maps a writerKey to the time.Time of its last applied write with a cookie.
 	writeTimes sync.Map
 	// callCount is the number of calls in progress.
@@ -247,7 +249,7 @@ func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.
 	}
 	ctx, cancel := watchRevocation(stream.Context())
 	defer cancel()
-	admitted := &admittedStream{stream, ctx, s.budget.Requests.NewReservation()}
+	admitted := &admittedStream{stream, ctx, s.budget.Requests.NewReservation(), &s.bulkLimiter}
 	defer admitted.memory.Release()
 	err := handler(service, admitted)
 	if ctx.Err() != nil && convertError(err).Code() == codes.Unavailable {

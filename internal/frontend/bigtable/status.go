@@ -69,7 +69,7 @@ func classifyError(err error) codes.Code {
 }
 
 func isUnavailable(err error) bool {
-	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, admission.ErrExhausted) ||
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, admission.ErrExhausted) || errors.Is(err, admission.ErrDeadline) ||
 		errors.Is(err, client.ErrClosed) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 }
 

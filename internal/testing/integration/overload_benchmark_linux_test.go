@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,16 +26,17 @@ import (
 )
 
 var (
-	overloadFactor      = flag.Float64("overload-factor", 5, "offered load of BenchmarkOverload, as a multiple of the capacity")
-	overloadDuration    = flag.Duration("overload-duration", 12*time.Second, "duration of that load")
-	overloadTimeout     = flag.Duration("overload-timeout", 5*time.Second, "timeout of its calls; 0 for none")
-	overloadClientCount = flag.Int("overload-clients", 64, "number of its clients")
+	overloadFactor        = flag.Float64("overload-factor", 5, "offered load of BenchmarkOverload, as a multiple of the capacity")
+	overloadDuration      = flag.Duration("overload-duration", 12*time.Second, "duration of that load")
+	overloadTimeout       = flag.Duration("overload-timeout", 5*time.Second, "timeout of its calls; 0 for none")
+	overloadClientCount   = flag.Int("overload-clients", 64, "number of its clients")
+	overloadBusyLoopCount = flag.Int("overload-busy-loops", 0, "processes that slow its nodes, for callers with too few cores")
 )
 
 const (
 	overloadRowsPerRegion = 20_000
 	// maxPendingCount bounds the calls in flight. Further ones are not offered.
-	maxPendingCount = 150_000
+	maxPendingCount = 400_000
 )
 
 // startCall calls onDone once, on another goroutine, with the error of a call or of its check.
@@ -50,8 +52,12 @@ func runOnGoroutine(call func(ctx context.Context, clientIndex int) error) start
 // All nodes share the first core and the callers get the others. It reports the goodput of the load's
 // second half, the latency of gets beside it, and that of the same calls from 2 s after it. See journal/goodput.md.
 func BenchmarkOverload(b *testing.B) {
+	cores, ownPID := listAllowedCores(b), strconv.Itoa(os.Getpid())
+	defer pinProcess(b, ownPID, cores...)
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	for _, kind := range []string{"get", "put", "multi_get", "batch", "scan", "count", "aggregate", "gateway_get", "gateway_batch", "gateway_scan"} {
 		b.Run(kind, func(b *testing.B) {
+			pinProcess(b, ownPID, cores[:min(len(cores), 4)]...) // The nodes get that many processors.
 			f := newFixture(b, localcluster.Options{ServerCount: 3, Gateway: strings.HasPrefix(kind, "gateway")})
 			require.NoError(b, f.writeBatch(writerCount*overloadRowsPerRegion, func(index int) *client.Mutation {
 				return newRowMutation(getSpreadKey(index), 1).Set(family, "n", []byte("1.5"))
@@ -60,39 +66,56 @@ func BenchmarkOverload(b *testing.B) {
 			for index := range tables {
 				tables[index] = f.openClient().Table(tableName).WithRowReuse()
 			}
-			f.pinNodesToOneCore()
+			f.pinNodes(cores[:1], f.listAllNames()...)
+			pinProcess(b, ownPID, cores[1:]...)
+			for range *overloadBusyLoopCount {
+				startBusyLoop(b, cores[0])
+			}
 			f.measureOverload(b, f.newOverloadCall(kind, tables), f.newOverloadCall("get", tables))
 		})
 	}
 }
 
-func (f *fixture) pinNodesToOneCore() {
+func listAllowedCores(t testing.TB) (cores []string) {
 	var allowed unix.CPUSet
-	require.NoError(f.t, unix.SchedGetaffinity(0, &allowed))
-	var cores []string
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
 	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
 			cores = append(cores, strconv.Itoa(core))
 		}
 	}
-	require.GreaterOrEqual(f.t, len(cores), 3, "cores for the nodes and the callers")
-	pinProcess := func(pid string, cores ...string) {
-		// taskset fails if a thread ends meanwhile.
-		require.Eventually(f.t, func() bool {
-			return exec.Command("taskset", "-a", "-p", "-c", strings.Join(cores, ","), pid).Run() == nil
-		}, waitTimeout, time.Millisecond)
-	}
-	for _, name := range slices.Concat(f.ListServerNames(), f.ListCoordinatorNames(), f.ListGatewayNames()) {
+	require.GreaterOrEqual(t, len(cores), 3, "cores for the nodes and the callers")
+	return cores
+}
+
+func pinProcess(t testing.TB, pid string, cores ...string) {
+	// taskset fails if a thread ends meanwhile.
+	require.Eventually(t, func() bool {
+		return exec.Command("taskset", "-a", "-p", "-c", strings.Join(cores, ","), pid).Run() == nil
+	}, waitTimeout, time.Millisecond)
+}
+
+func (f *fixture) pinNodes(cores []string, names ...string) {
+	for _, name := range names {
 		node, err := f.GetNode(name)
 		require.NoError(f.t, err)
 		pids, err := exec.Command("pgrep", "-g", strconv.Itoa(node.PID)).Output()
 		require.NoError(f.t, err)
 		for pid := range strings.FieldsSeq(string(pids)) {
-			pinProcess(pid, cores[0])
+			pinProcess(f.t, pid, cores...)
 		}
 	}
-	pinProcess(strconv.Itoa(os.Getpid()), cores[1:]...)
-	f.t.Cleanup(func() { pinProcess(strconv.Itoa(os.Getpid()), cores...) })
+}
+
+func (f *fixture) listAllNames() []string {
+	return slices.Concat(f.ListServerNames(), f.ListCoordinatorNames(), f.ListGatewayNames())
+}
+
+// startBusyLoop ends with the benchmark, or after waitTimeout.
+func startBusyLoop(b *testing.B, core string) {
+	command := exec.CommandContext(b.Context(), "taskset", "-c", core, "bash", "-c", fmt.Sprintf("while ((SECONDS < %.0f)); do :; done", waitTimeout.Seconds()))
+	require.NoError(b, command.Start())
+	b.Cleanup(func() { _ = command.Wait() }) // It was killed.
 }
 
 // openLoop starts calls at a fixed rate, whatever their latency.
@@ -110,6 +133,16 @@ func newOverloadContext(b *testing.B) (context.Context, context.CancelFunc) {
 }
 
 func (l *openLoop) offerCalls(b *testing.B, call startCall, rate float64, duration time.Duration) {
+	const ratePerDispatcher = 20_000
+	var dispatchers sync.WaitGroup
+	dispatcherCount := 1 + int(rate/ratePerDispatcher)
+	for range dispatcherCount {
+		dispatchers.Go(func() { l.dispatchCalls(b, call, rate/float64(dispatcherCount), duration) })
+	}
+	dispatchers.Wait()
+}
+
+func (l *openLoop) dispatchCalls(b *testing.B, call startCall, rate float64, duration time.Duration) {
 	start := time.Now()
 	for offset := 0.0; offset < duration.Seconds() && time.Since(start) < duration; offset += rand.ExpFloat64() / rate {
 		if delay := time.Duration(offset*float64(time.Second)) - time.Since(start); delay > 500*time.Microsecond {

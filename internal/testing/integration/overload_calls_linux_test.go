@@ -147,12 +147,12 @@ func newGatewayCall(kind string, table *bigtable.Table, checker *writeChecker) f
 			rowErrors, err := table.ApplyBulk(ctx, keys, mutations)
 			return errors.Join(append(rowErrors, err)...)
 		default:
-			rowCount, keys := 0, drawStoredRange(overloadScanRows/5)
+			rowCount, keys := 0, drawStoredRange(overloadScanRows)
 			err := table.ReadRows(ctx, bigtable.NewRange(string(keys.Start), string(keys.End)), func(bigtable.Row) bool {
 				rowCount++
 				return true
-			}, bigtable.RowFilter(bigtable.ColumnFilter("n")))
-			return checkCount(rowCount, overloadScanRows/5, err)
+			}, bigtable.RowFilter(bigtable.RowKeyFilter(".*00")))
+			return checkCount(rowCount, overloadScanRows/100, err)
 		}
 	}
 }
