@@ -150,3 +150,17 @@ func TestPreparedStatementFollowsTheSchema(t *testing.T) {
 		require.Equal(t, value.UndefinedTable, runQuery(t.Context(), session, "SELECT * FROM feeders").errorCode)
 	})
 }
+
+func TestQueriesInKeyOrderHoldOneMeterAtATime(t *testing.T) {
+	runCluster(t, 1, map[string]*testTable{"readings": generateTables(1)["readings"]}, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
+		session.engine = NewEngine(Options{StatementMemoryBytes: 40_000})
+		for text, expectedCode := range map[string]string{
+			"SELECT meter_id, date_trunc('minute', time), sum(kwh) FROM readings GROUP BY 1, 2":     "",
+			"SELECT meter_id + 0, date_trunc('minute', time), sum(kwh) FROM readings GROUP BY 1, 2": value.OutOfMemory,
+			"SELECT lag(kwh) OVER (PARTITION BY meter_id ORDER BY time) FROM readings":              "",
+			"SELECT lag(kwh) OVER (PARTITION BY time ORDER BY meter_id) FROM readings":              value.OutOfMemory,
+		} {
+			require.Equal(t, expectedCode, runQuery(t.Context(), session, text).errorCode, text)
+		}
+	})
+}

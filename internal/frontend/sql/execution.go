@@ -34,6 +34,8 @@ func (x *execution) evaluate(e *expression) value.Value {
 		return x.slots[e.slot]
 	case e.operation == literalOperation:
 		return e.literal
+	case !e.isConstant && e.isAlwaysNull:
+		return value.Null
 	case !e.isConstant:
 		return x.computeValue(e)
 	case !x.isCached[e.slot]:

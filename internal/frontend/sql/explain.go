@@ -176,6 +176,9 @@ func (n *distinctOnNode) explainNode(w *explainer) ([]string, []node) {
 
 func (n *aggregateNode) explainNode(w *explainer) ([]string, []node) {
 	lines := []string{"Group by: " + cmp.Or(w.describeList(n.keys), "all rows")}
+	if len(n.runKeyIndexes) > 0 {
+		lines = append(lines, "Streams by: "+w.describeList(mapSlice(n.runKeyIndexes, func(index int) *expression { return n.keys[index] })))
+	}
 	for _, call := range n.calls {
 		w.describeList(slices.DeleteFunc(call.listExpressions(), func(e *expression) bool { return e == nil }))
 		lines = append(lines, "Result: "+call.result.name)
@@ -184,7 +187,7 @@ func (n *aggregateNode) explainNode(w *explainer) ([]string, []node) {
 }
 
 func (n *windowNode) explainNode(w *explainer) ([]string, []node) {
-	return []string{"Window, sorted by: " + cmp.Or(w.describeOrder(n.order), "nothing")}, []node{n.input}
+	return []string{"Window functions over: " + cmp.Or(w.describeOrder(n.order), "all rows")}, []node{n.input}
 }
 
 func (n *joinNode) explainNode(w *explainer) ([]string, []node) {

@@ -48,12 +48,14 @@ type expression struct {
 	// isConstant means that the value is the same throughout an execution.
 	isConstant bool
 	// isLiteral means that it depends on neither a parameter nor a table.
-	isLiteral   bool
-	size, depth int
+	isLiteral bool
+	// isAlwaysNull marks a call with a NULL literal. As in PostgreSQL, its other arguments cannot fail on a row.
+	isAlwaysNull bool
+	size, depth  int
 }
 
 func newLiteral(resultType *value.Type, literal value.Value) *expression {
-	return &expression{resultType: resultType, literal: literal, isConstant: true, isLiteral: true}
+	return &expression{resultType: resultType, literal: literal, isConstant: true, isLiteral: true, isAlwaysNull: literal.IsNull()}
 }
 
 // A slotSet is a set of indexes into execution.slots.
@@ -140,6 +142,7 @@ func (b *builder) buildExpression(e expression) *expression {
 		e.isConstant, e.isLiteral = e.isConstant && argument.isConstant, e.isLiteral && argument.isLiteral
 		e.size, e.depth = e.size+max(argument.size, 1), max(e.depth, argument.depth+1)
 	}
+	e.isAlwaysNull = e.operation == callOperation && !e.function.AcceptsNulls && slices.ContainsFunc(e.arguments, func(argument *expression) bool { return argument.isAlwaysNull })
 	if e.depth > maxDepth {
 		panic(newDepthError())
 	}

@@ -26,10 +26,13 @@ var queryGrammar = map[string]string{
 		`SELECT * FROM feeders WHERE feeder_id {comparison} {meter} ORDER BY 1 {direction} {limit}`,
 	"groupQuery": `SELECT {aggregate}, {aggregate} FROM readings r WHERE {filter} | SELECT {key}, {aggregate}, {aggregate} FROM readings r WHERE {filter} GROUP BY 1 | ` +
 		`SELECT {key}, {key}, {aggregate} FROM readings r WHERE {filter} GROUP BY 1, 2 HAVING {having} ORDER BY 2 {direction}, 1 {limit} | ` +
-		`SELECT meter_id, {extreme}(time) FROM readings r WHERE {keyFilter} GROUP BY 1 | SELECT {extreme}(time) FROM readings r WHERE {keyFilter} | ` +
+		`SELECT meter_id, {key}, {aggregate} FROM readings r WHERE {filter} GROUP BY 1, 2 | SELECT meter_id, {aggregate} FROM readings r WHERE {filter} GROUP BY 1 HAVING {having} ORDER BY 1 {direction} {limit} | ` +
+		`SELECT time, {aggregate} FROM readings r WHERE meter_id = {meter} GROUP BY 1 ORDER BY 1 {direction} | SELECT kind, meter_id, count(*) FROM events r WHERE {eventFilter} GROUP BY 1, 2 ORDER BY 1, 2 | ` +
+		`SELECT meter_id, {extreme}(time) FROM readings r WHERE {keyFilter} GROUP BY 1 ORDER BY 1 | SELECT {extreme}(time) FROM readings r WHERE {keyFilter} | ` +
 		`SELECT kind, {extreme}(meter_id) FROM events r WHERE {eventFilter} GROUP BY 1 | SELECT kind, {extreme}(time) FROM events r WHERE {eventFilter} GROUP BY 1 | ` +
 		`SELECT meter_id, count(note), count(DISTINCT kind) FROM events r WHERE {eventFilter} GROUP BY 1`,
 	"joinQuery": `SELECT r.time, r.kwh, m.* FROM {join} WHERE {joinFilter} | SELECT {joinKey}, {aggregate}, {joinAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1 | ` +
+		`SELECT r.meter_id, {joinAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1 ORDER BY 1 {direction} | ` +
 		`SELECT {joinKey}, {key}, {simpleAggregate}, {simpleAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1, 2 | SELECT {simpleAggregate}, {joinAggregate} FROM {join} WHERE {joinFilter} | ` +
 		`SELECT f.name, {key}, {simpleAggregate} FROM {join} {joinType} feeders f ON f.feeder_id = m.feeder_id WHERE {joinFilter} GROUP BY 1, 2 | ` +
 		`SELECT {key}, {simpleAggregate} FROM readings r, meters m, feeders f WHERE m.meter_id = r.meter_id AND f.feeder_id = m.feeder_id AND f.name <> 'north' AND {filter} GROUP BY 1 | ` +

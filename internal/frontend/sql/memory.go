@@ -6,7 +6,7 @@ import (
 
 const (
 	// memoryGrantBytes is how much of the engine's budget a statement takes at a time.
-	memoryGrantBytes = 256 << 10
+	memoryGrantBytes = 64 << 10
 	// rowOverheadBytes covers a row's entry in a slice or a map, and their unused capacity.
 	rowOverheadBytes = 64
 )
@@ -24,7 +24,8 @@ func (m *memoryBudget) reserveBytes(byteCount int) {
 }
 
 func (m *memoryBudget) growGrant() {
-	options, growth := &m.engine.options, m.usedBytes-m.grantedBytes+memoryGrantBytes
+	options := &m.engine.options
+	growth := min(m.usedBytes+memoryGrantBytes, options.StatementMemoryBytes) - m.grantedBytes
 	if m.usedBytes > options.StatementMemoryBytes {
 		panic(value.Errorf(value.OutOfMemory, "the statement needs more than its %d MiB of memory to sort, group or join; narrow its WHERE clause or add LIMIT",
 			options.StatementMemoryBytes>>20))

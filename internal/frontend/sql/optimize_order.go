@@ -49,13 +49,51 @@ func (n *scanNode) findKeyDirection(order sortOrder, fixed []*expression) (isRev
 	return isReverse, !n.disablesPushdown && n.groups == nil
 }
 
-// provideOrder reports whether the scan now returns its rows in order.
-func (n *scanNode) provideOrder(order sortOrder) bool {
-	isReverse, isKeyOrder := n.findKeyDirection(order, n.listFixedColumns())
-	if isKeyOrder {
-		n.isOrdered, n.isReverse = true, isReverse
+// provideOrder reports whether plan now emits its rows in order.
+func provideOrder(plan node, order sortOrder) bool {
+	switch n := plan.(type) {
+	case *filterNode:
+		return provideOrder(n.input, order)
+	case *scanNode:
+		isReverse, isKeyOrder := n.findKeyDirection(order, n.listFixedColumns())
+		if isKeyOrder {
+			n.isOrdered, n.isReverse = true, isReverse
+		}
+		return isKeyOrder
+	case *aggregateNode:
+		ascending := mapSlice(n.runKeyIndexes[:min(n.ascendingKeyCount, len(order.expressions))], func(index int) *expression { return n.keyOutputs[index] })
+		return order.isEqualTo(sortOrder{}.appendAscending(ascending...))
 	}
-	return isKeyOrder
+	return false
+}
+
+// findRunKeys finds the keys that are a prefix of a scan's row key. Rows come in key order, and partial
+// groups in that of their first rows. An outer join adds its rows, which have NULL in them, at the end.
+func (n *aggregateNode) findRunKeys() {
+	for input := n.input; ; {
+		switch step := input.(type) {
+		case *filterNode:
+			input = step.input
+		case *joinNode:
+			if input = step.inputs[probeSide]; step.classScan != nil {
+				return
+			}
+		case *scanNode:
+			fixed, isAscending := step.listFixedColumns(), !step.isReverse
+			for partIndex, part := range step.schema.KeyParts {
+				if index := findExpression(n.keys, step.getKeyColumn(partIndex)); index >= 0 && !step.disablesPushdown {
+					if n.runKeyIndexes, isAscending = append(n.runKeyIndexes, index), isAscending && part.IsOrdered; isAscending {
+						n.ascendingKeyCount++
+					}
+				} else if findExpression(fixed, step.getKeyColumn(partIndex)) < 0 {
+					break
+				}
+			}
+			return
+		default:
+			return
+		}
+	}
 }
 
 // keepFirstOfEach has the servers drop rows that are not the first in order among those with

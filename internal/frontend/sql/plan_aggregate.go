@@ -92,6 +92,10 @@ type aggregateNode struct {
 	input            node
 	keys, keyOutputs []*expression
 	calls            []*aggregateCall
+	// runKeyIndexes are the keys whose equal values are adjacent in the input, so that only one run's groups are held.
+	runKeyIndexes []int
+	// ascendingKeyCount of them also come in ascending order.
+	ascendingKeyCount int
 }
 
 func (b *builder) newAggregateNode(input node, keys []*expression, calls []*aggregateCall) *aggregateNode {
@@ -100,46 +104,86 @@ func (b *builder) newAggregateNode(input node, keys []*expression, calls []*aggr
 	})}
 }
 
+// A groupTable holds the keys and the accumulators of each group, in the order of their first rows.
+type groupTable struct {
+	*aggregateNode
+	x            *execution
+	memory       memoryAccount
+	groupCount   int
+	keyValues    []value.Value
+	accumulators []accumulator
+	indexes      map[string]int
+	key          []byte
+}
+
 func (n *aggregateNode) emitRows(x *execution, emit func() bool) bool {
-	memory := memoryAccount{budget: x.memory}
-	defer memory.releaseAll()
-	type group struct {
-		keys         []value.Value
-		accumulators []accumulator
-	}
-	var groups []group
-	var key []byte
-	indexes := map[string]int{}
-	findGroup := func() *group {
-		key, _ = x.appendKey(key[:0], n.keys)
-		index, exists := indexes[string(key)]
-		if !exists {
-			index, indexes[string(key)] = len(groups), len(groups)
-			memory.addBytes(rowOverheadBytes + len(key) + len(n.calls)*int(unsafe.Sizeof(accumulator{})))
-			groups = append(groups, group{memory.addRow(x.appendValues(nil, n.keys)), make([]accumulator, len(n.calls))})
-		}
-		return &groups[index]
-	}
+	table := groupTable{aggregateNode: n, x: x, memory: memoryAccount{budget: x.memory}}
+	defer table.memory.releaseAll()
 	if len(n.keys) == 0 {
-		findGroup()
+		table.findGroup()
 	}
-	n.input.emitRows(x, func() bool {
-		accumulators := findGroup().accumulators
+	return n.input.emitRows(x, func() bool {
+		if table.isRunComplete() && !table.emitGroups(emit) {
+			return false
+		}
+		group := table.findGroup()
 		for index, call := range n.calls {
-			accumulators[index].addRow(x, call, &memory)
+			table.accumulators[group*len(n.calls)+index].addRow(x, call, &table.memory)
 		}
 		return true
-	})
-	keySlots := mapSlice(n.keyOutputs, func(output *expression) int { return output.slot })
-	for _, group := range groups {
-		x.restoreRow(group.keys, keySlots)
-		for index, call := range n.calls {
-			x.slots[call.result.slot] = group.accumulators[index].computeResult(x, call)
+	}) && table.emitGroups(emit)
+}
+
+// isRunComplete reports whether the current row has other run keys than the groups, which no later row can then belong to.
+func (t *groupTable) isRunComplete() bool {
+	for _, index := range t.runKeyIndexes {
+		if t.groupCount > 0 && value.Compare(t.x.evaluate(t.keys[index]), t.keyValues[index]) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// findGroup returns the index of the current row's group, which it adds if necessary.
+func (t *groupTable) findGroup() int {
+	if len(t.keys) > len(t.runKeyIndexes) {
+		t.key, _ = t.x.appendKey(t.key[:0], t.keys)
+		if index, exists := t.indexes[string(t.key)]; exists {
+			return index
+		}
+		if t.indexes == nil {
+			t.indexes = map[string]int{}
+		}
+		t.indexes[string(t.key)] = t.groupCount
+	} else if t.groupCount > 0 {
+		return 0
+	}
+	t.keyValues, t.accumulators = t.x.appendValues(t.keyValues, t.keys), append(t.accumulators, make([]accumulator, len(t.calls))...)
+	t.memory.addRow(t.keyValues[t.groupCount*len(t.keys):])
+	t.memory.addBytes(len(t.key) + len(t.calls)*int(unsafe.Sizeof(accumulator{})))
+	t.groupCount++
+	return t.groupCount - 1
+}
+
+// emitGroups also empties the table.
+func (t *groupTable) emitGroups(emit func() bool) bool {
+	for group := range t.groupCount {
+		t.x.checkCanceled()
+		for index, output := range t.keyOutputs {
+			t.x.slots[output.slot] = t.keyValues[group*len(t.keys)+index]
+		}
+		for index, call := range t.calls {
+			t.x.slots[call.result.slot] = t.accumulators[group*len(t.calls)+index].computeResult(t.x, call)
 		}
 		if !emit() {
 			return false
 		}
 	}
+	if clear(t.indexes); t.groupCount > 1000 {
+		t.indexes = nil // Clearing a large map for each short run would be slow.
+	}
+	t.memory.releaseAll()
+	t.groupCount, t.keyValues, t.accumulators = 0, t.keyValues[:0], t.accumulators[:0]
 	return true
 }
 
@@ -154,6 +198,7 @@ func (n *aggregateNode) pushConditions(b *builder, conditions []*expression) nod
 	}
 	n.input = n.input.pushConditions(b, b.substituteExpressions(pushed, n.keyOutputs, n.keys))
 	n.pushPartialGroups(b)
+	n.findRunKeys()
 	return newFilter(n, kept)
 }
 

@@ -161,11 +161,7 @@ func (n *sortNode) listSlots() slotSet { return n.input.listSlots() }
 
 func (n *sortNode) pushConditions(b *builder, conditions []*expression) node {
 	n.input = n.input.pushConditions(b, conditions)
-	scanned := n.input
-	if filter, isFilter := scanned.(*filterNode); isFilter {
-		scanned = filter.input
-	}
-	if scan, isScan := scanned.(*scanNode); isScan && scan.provideOrder(n.order) {
+	if provideOrder(n.input, n.order) {
 		return n.input
 	}
 	return n

@@ -23,7 +23,7 @@ type windowCall struct {
 	edges      [2]frameEdge
 }
 
-// A windowNode sorts its input, and computes the calls that share one PARTITION BY and ORDER BY.
+// A windowNode computes the calls that share one PARTITION BY and ORDER BY. Its input is sorted by them.
 type windowNode struct {
 	input node
 	// order starts with the keys of the partition.
@@ -55,19 +55,19 @@ func (n *windowNode) emitRows(x *execution, emit func() bool) bool {
 	memory := memoryAccount{budget: x.memory}
 	defer memory.releaseAll()
 	var rows [][]value.Value
-	n.input.emitRows(x, func() bool {
-		rows = append(rows, memory.addRow(x.saveRow(n.order.expressions, n.carriedSlots)))
-		return true
-	})
-	x.sortRows(n.order.directions, rows)
-	for len(rows) > 0 {
-		rowCount := countEqualRows(n.order.directions[:n.partitionKeyCount], rows)
-		if !(&partition{windowNode: n, x: x, rows: rows[:rowCount]}).emitPartition(emit) {
-			return false
+	emitPartition := func() bool { return (&partition{windowNode: n, x: x, rows: rows}).emitPartition(emit) }
+	return n.input.emitRows(x, func() bool {
+		row := x.saveRow(n.order.expressions, n.carriedSlots)
+		if len(rows) > 0 && compareRows(n.order.directions[:n.partitionKeyCount], rows[0], row) != 0 {
+			if !emitPartition() {
+				return false
+			}
+			memory.releaseAll()
+			rows = rows[:0]
 		}
-		rows = rows[rowCount:]
-	}
-	return true
+		rows = append(rows, memory.addRow(row))
+		return true
+	}) && emitPartition()
 }
 
 func countEqualRows(directions []direction, rows [][]value.Value) int {
@@ -228,7 +228,7 @@ func (n *windowNode) listSlots() slotSet {
 
 func (n *windowNode) pushConditions(b *builder, conditions []*expression) node {
 	pushed, kept := splitKeyConditions(conditions, n.order.expressions[:n.partitionKeyCount], n.listSlots())
-	n.input = n.input.pushConditions(b, pushed)
+	n.input = newSort(n.input, n.order).pushConditions(b, pushed)
 	return newFilter(n, kept)
 }
 

@@ -96,14 +96,14 @@ func TestStatementsBeyondLimitsFail(t *testing.T) {
 
 func TestStatementsShareTheMemoryBudget(t *testing.T) {
 	session := newMemorySession(Options{StatementMemoryBytes: 4 << 20, TotalMemoryBytes: 6 << 20}, nil)
-	const text = "SELECT * FROM generate_series(1, 20000) g ORDER BY 1 DESC"
+	const text = "SELECT * FROM generate_series(1, 28000) g ORDER BY 1 DESC"
 	errStop := errors.New("stop")
 	_, err := prepareQuery(t, session, text).Execute(t.Context(), nil, func([]value.Value) error {
 		require.Contains(t, runQuery(t.Context(), session, text).errorMessage, "running statements")
 		return errStop
 	})
 	require.ErrorIs(t, err, errStop)
-	require.Len(t, runQuery(t.Context(), session, text).rows, 20000)
+	require.Len(t, runQuery(t.Context(), session, text).rows, 28000)
 }
 
 func TestResultStreamsUntilCanceled(t *testing.T) {

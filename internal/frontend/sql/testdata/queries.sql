@@ -109,6 +109,8 @@ SELECT 1 / 0
 SELECT 1 / 0 FROM meters WHERE meter_id = 0
 SELECT rate / 0 FROM meters WHERE meter_id < 50
 SELECT CASE WHEN pulses <> 0 THEN 100 / pulses END FROM readings WHERE meter_id = 1
+SELECT rate / 0 + abs(NULL::int) FROM meters
+SELECT 1 / 0 + NULL FROM meters
 SELECT 2147483647 + 1
 SELECT sum(9223372036854775807), avg(9223372036854775807) FROM meters
 SELECT 1000::numeric(3)

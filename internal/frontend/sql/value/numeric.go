@@ -12,18 +12,18 @@ const maxScale = 1000
 
 // NewNumeric returns coefficient / 10^scale. The functions on numerics also accept integers.
 func NewNumeric(coefficient int64, scale int) Value {
-	return Value{scalar: schema.NewNumeric(coefficient, scale)}
+	return Value{kind: schema.TypeNumeric, scale: int32(scale), integer: coefficient}
 }
 
 func newLargeNumeric(coefficient *big.Int, scale int) Value {
 	if scale > schema.MaxNumericDigits || coefficient.BitLen() > 3*schema.MaxNumericDigits {
 		panic(Errorf(NumericValueOutOfRange, "value overflows numeric format, which has at most 1800 digits"))
 	}
-	return Value{scalar: schema.NewLargeNumeric(coefficient, scale)}
+	return ConvertFromStored(schema.NewLargeNumeric(coefficient, scale))
 }
 
 func (v Value) getLargeCoefficient() *big.Int {
-	return v.scalar.GetLargeCoefficient(v.scalar.GetScale())
+	return v.getScalar().GetLargeCoefficient(int(v.scale))
 }
 
 func parseNumeric(_ *Context, text string) Value {
@@ -33,7 +33,7 @@ func parseNumeric(_ *Context, text string) Value {
 	} else if !isValid {
 		panic(newSyntaxError("numeric", text))
 	}
-	return Value{scalar: number}
+	return ConvertFromStored(number)
 }
 
 // NewDivisionError returns the error for a divisor of zero.
@@ -45,20 +45,23 @@ func NewNegativeRootError() *Error {
 }
 
 // IsZeroNumeric reports whether a numeric is 0.
-func IsZeroNumeric(v Value) bool { return Compare(v, NewNumeric(0, 0)) == 0 }
+func IsZeroNumeric(v Value) bool { return v.integer == 0 && v.object == nil }
 
 // AddNumerics returns a sum with the larger of the scales.
-func AddNumerics(a, b Value) Value { return Value{scalar: schema.AddNumerics(a.scalar, b.scalar)} }
+func AddNumerics(a, b Value) Value {
+	if sum := a.integer + b.integer; a.object == nil && b.object == nil && a.scale == b.scale && (sum < a.integer) == (b.integer < 0) {
+		return NewNumeric(sum, int(a.scale))
+	}
+	return ConvertFromStored(schema.AddNumerics(a.getScalar(), b.getScalar()))
+}
 
 // NegateNumeric returns -v.
 func NegateNumeric(v Value) Value { return MultiplyNumerics(v, NewNumeric(-1, 0)) }
 
 // MultiplyNumerics returns a product with the sum of the scales.
 func MultiplyNumerics(a, b Value) Value {
-	left, leftFits := a.scalar.GetCoefficient(a.scalar.GetScale())
-	right, rightFits := b.scalar.GetCoefficient(b.scalar.GetScale())
-	scale := a.scalar.GetScale() + b.scalar.GetScale()
-	if leftFits && rightFits && left == int64(int32(left)) && right == int64(int32(right)) && scale <= maxScale {
+	left, right, scale := a.integer, b.integer, int(a.scale+b.scale)
+	if a.object == nil && b.object == nil && left == int64(int32(left)) && right == int64(int32(right)) && scale <= maxScale {
 		return NewNumeric(left*right, scale)
 	}
 	product := a.getLargeCoefficient()
@@ -81,8 +84,8 @@ func DivideNumerics(a, b Value, scale int, mode RoundingMode) Value {
 	if IsZeroNumeric(b) {
 		panic(NewDivisionError())
 	}
-	commonScale := max(a.scalar.GetScale(), b.scalar.GetScale())
-	quotient, divisor := a.scalar.GetLargeCoefficient(commonScale+scale), b.scalar.GetLargeCoefficient(commonScale)
+	commonScale := max(int(a.scale), int(b.scale))
+	quotient, divisor := a.getScalar().GetLargeCoefficient(commonScale+scale), b.getScalar().GetLargeCoefficient(commonScale)
 	_, remainder := quotient.QuoRem(quotient, divisor, new(big.Int))
 	sign := remainder.Sign() * divisor.Sign()
 	if mode == RoundHalfAway && remainder.Lsh(remainder, 1).CmpAbs(divisor) >= 0 || mode == RoundFloor && sign < 0 || mode == RoundCeiling && sign > 0 {
@@ -105,10 +108,10 @@ func RoundNumeric(v Value, scale int64, mode RoundingMode) Value {
 
 // RoundToInteger returns the nearest integer, if that fits.
 func RoundToInteger(v Value) (integer int64, fits bool) {
-	if v.scalar.GetScale() > 0 {
+	if int(v.scale) > 0 {
 		v = RoundNumeric(v, 0, RoundHalfAway)
 	}
-	return v.scalar.GetCoefficient(0)
+	return v.getScalar().GetCoefficient(0)
 }
 
 // findLeadingGroup returns the exponent and the value of the first nonzero digit of v in base
@@ -118,7 +121,7 @@ func findLeadingGroup(v Value) (weight int, group int64) {
 		return 0, 0
 	}
 	digits := strings.TrimPrefix(v.getLargeCoefficient().String(), "-")
-	exponent := len(digits) - v.scalar.GetScale() - 1
+	exponent := len(digits) - int(v.scale) - 1
 	weight = int(DivideDown(int64(exponent), 4))
 	return weight, parseDigits((digits + "000")[:exponent-4*weight+1])
 }
@@ -130,13 +133,13 @@ func ChooseQuotientScale(a, b Value) int {
 	if weight -= divisorWeight; group <= divisorGroup {
 		weight--
 	}
-	return min(max(16-4*weight, a.scalar.GetScale(), b.scalar.GetScale()), maxScale)
+	return min(max(16-4*weight, int(a.scale), int(b.scale)), maxScale)
 }
 
 // ChooseRootScale returns the scale of sqrt(v) in PostgreSQL.
 func ChooseRootScale(v Value) int {
 	weight, _ := findLeadingGroup(v)
-	return min(max(15-2*weight, v.scalar.GetScale()), maxScale)
+	return min(max(15-2*weight, int(v.scale)), maxScale)
 }
 
 // ComputeSquareRoot returns the nearest numeric with scale digits after the point.
@@ -144,7 +147,7 @@ func ComputeSquareRoot(v Value, scale int) Value {
 	if Compare(v, NewNumeric(0, 0)) < 0 {
 		panic(NewNegativeRootError())
 	}
-	rootScale := max(scale+1, v.scalar.GetScale())
-	root := v.scalar.GetLargeCoefficient(2 * rootScale)
+	rootScale := max(scale+1, int(v.scale))
+	root := v.getScalar().GetLargeCoefficient(2 * rootScale)
 	return RoundNumeric(newLargeNumeric(root.Sqrt(root), rootScale), int64(scale), RoundHalfAway)
 }

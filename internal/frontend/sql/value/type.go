@@ -174,7 +174,7 @@ func parseFloat(_ *Context, text string) Value {
 }
 
 func appendNumber(_ *Context, buffer []byte, v Value) []byte {
-	return append(buffer, v.scalar.String()...)
+	return append(buffer, v.getScalar().String()...)
 }
 
 // appendFloat differs from strconv where the shortest text lies exactly halfway between two

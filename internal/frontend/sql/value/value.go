@@ -7,6 +7,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
+	"math/big"
 	"regexp"
 	"slices"
 	"time"
@@ -39,18 +41,26 @@ type Session interface {
 //
 // An integer represents the integer types, boolean (0 or 1), date (days since 1970), time
 // (microseconds since midnight), and both timestamps (microseconds since 1970).
+//
+// With at most four fields and 32 bytes, the compiler keeps a Value in registers; see journal/sql-engine.md.
 type Value struct {
-	// scalar is NULL, a bigint, a numeric, a double or a text, or else an empty bytea beside object.
-	scalar schema.Value
-	// object is an Interval or a []Value.
+	// kind is TypeNull, TypeBigint, TypeNumeric, TypeDouble, TypeText or compositeKind.
+	kind  schema.Type
+	scale int32
+	// integer is also a double's bits, and a numeric's coefficient if object is nil.
+	integer int64
+	// object is a string, a *big.Int, an Interval or a []Value.
 	object any
 }
+
+// compositeKind is that of an interval or an array.
+const compositeKind = schema.TypeBytea
 
 // Null is NULL of every type.
 var Null Value
 
 // NewInteger returns a value of a type that an integer represents.
-func NewInteger(integer int64) Value { return Value{scalar: schema.NewBigint(integer)} }
+func NewInteger(integer int64) Value { return Value{kind: schema.TypeBigint, integer: integer} }
 
 // NewBoolean returns a boolean.
 func NewBoolean(isTrue bool) Value {
@@ -61,16 +71,18 @@ func NewBoolean(isTrue bool) Value {
 }
 
 // NewFloat returns a double precision.
-func NewFloat(float float64) Value { return Value{scalar: schema.NewDouble(float)} }
+func NewFloat(float float64) Value {
+	return Value{kind: schema.TypeDouble, integer: int64(math.Float64bits(float))}
+}
 
 // NewText returns a value of a string type, or a bytea.
-func NewText(text string) Value { return Value{scalar: schema.NewText(text)} }
+func NewText(text string) Value { return Value{kind: schema.TypeText, object: text} }
 
 // NewInterval returns an interval.
-func NewInterval(interval Interval) Value { return Value{schema.NewBytea(""), interval} }
+func NewInterval(interval Interval) Value { return Value{kind: compositeKind, object: interval} }
 
 // NewArray returns an array of one dimension, and keeps elements.
-func NewArray(elements []Value) Value { return Value{schema.NewBytea(""), elements} }
+func NewArray(elements []Value) Value { return Value{kind: compositeKind, object: elements} }
 
 // ColumnTypes holds the SQL type of each type of a table's column.
 var ColumnTypes = map[schema.Type]*Type{
@@ -81,36 +93,60 @@ var ColumnTypes = map[schema.Type]*Type{
 // ConvertFromStored returns the value of a table's column.
 func ConvertFromStored(stored schema.Value) Value {
 	switch stored.Type {
-	case schema.TypeBoolean, schema.TypeTimestamp:
-		stored.Type = schema.TypeBigint
-	case schema.TypeBytea:
-		stored.Type = schema.TypeText
+	case schema.TypeNull:
+		return Null
+	case schema.TypeText, schema.TypeBytea:
+		return NewText(stored.GetText())
+	case schema.TypeDouble:
+		return NewFloat(stored.GetDouble())
+	case schema.TypeNumeric:
+		if coefficient, fits := stored.GetCoefficient(stored.GetScale()); fits {
+			return NewNumeric(coefficient, stored.GetScale())
+		}
+		return Value{kind: schema.TypeNumeric, scale: int32(stored.GetScale()), object: stored.GetLargeCoefficient(stored.GetScale())}
 	}
-	return Value{scalar: stored}
+	return NewInteger(stored.GetInt64())
+}
+
+// getScalar returns v for the arithmetic, order and text forms of package schema. A composite becomes an empty bytea.
+func (v Value) getScalar() schema.Value {
+	switch object := v.object.(type) {
+	case string:
+		return schema.NewText(object)
+	case *big.Int:
+		return schema.NewLargeNumeric(object, int(v.scale))
+	}
+	scalar := schema.NewNumeric(v.integer, int(v.scale))
+	scalar.Type = v.kind
+	return scalar
 }
 
 // ConvertToStored is the inverse of ConvertFromStored. A numeric remains one for a bigint column.
 func (v Value) ConvertToStored(columnType schema.Type) schema.Value {
+	stored := v.getScalar()
 	if !v.IsNull() && columnType != schema.TypeBigint {
-		v.scalar.Type = columnType
+		stored.Type = columnType
 	}
-	return v.scalar
+	return stored
 }
 
 // IsNull reports whether v is NULL.
-func (v Value) IsNull() bool { return v.scalar.IsNull() }
+func (v Value) IsNull() bool { return v.kind == schema.TypeNull }
 
 // IsTrue reports whether a boolean is true, and so not NULL.
-func (v Value) IsTrue() bool { return v.scalar.GetBoolean() }
+func (v Value) IsTrue() bool { return v.integer != 0 }
 
 // GetInteger is the inverse of NewInteger. It returns 0 for NULL.
-func (v Value) GetInteger() int64 { return v.scalar.GetInt64() }
+func (v Value) GetInteger() int64 { return v.integer }
 
 // GetFloat is the inverse of NewFloat.
-func (v Value) GetFloat() float64 { return v.scalar.GetDouble() }
+func (v Value) GetFloat() float64 { return math.Float64frombits(uint64(v.integer)) }
 
 // GetText is the inverse of NewText. It returns "" for other values.
-func (v Value) GetText() string { return v.scalar.GetText() }
+func (v Value) GetText() string {
+	text, _ := v.object.(string)
+	return text
+}
 
 // GetInterval is the inverse of NewInterval.
 func (v Value) GetInterval() Interval { return v.object.(Interval) }
@@ -132,19 +168,31 @@ func CountBytes(values ...Value) int {
 
 // CountIndirectBytes returns the approximate memory that v points to.
 func (v Value) CountIndirectBytes() int {
-	if v.object != nil {
-		return 24 + CountBytes(v.GetElements()...)
+	if v.object == nil {
+		return 0
 	}
-	if _, isSmall := v.scalar.GetCoefficient(v.scalar.GetScale()); !isSmall {
-		return 64 + v.getLargeCoefficient().BitLen()/8
+	return countObjectBytes(v.object)
+}
+
+func countObjectBytes(object any) int {
+	switch object := object.(type) {
+	case string:
+		return 16 + len(object)
+	case *big.Int:
+		return 32 + object.BitLen()/8
+	case []Value:
+		return 24 + CountBytes(object...)
 	}
-	return len(v.GetText())
+	return int(unsafe.Sizeof(Interval{}))
 }
 
 // Compare orders two values of one type. NULL follows everything, and NaN every other number.
 func Compare(a, b Value) int {
 	if a.IsNull() || b.IsNull() {
-		return cmp.Compare(b.scalar.Type, a.scalar.Type)
+		return cmp.Compare(b.kind, a.kind)
+	}
+	if a.object == nil && b.object == nil && a.scale == b.scale && a.kind != schema.TypeDouble {
+		return cmp.Compare(a.integer, b.integer)
 	}
 	switch object := a.object.(type) {
 	case Interval:
@@ -153,7 +201,7 @@ func Compare(a, b Value) int {
 	case []Value:
 		return slices.CompareFunc(object, b.GetElements(), Compare)
 	}
-	return schema.Compare(a.scalar, b.scalar)
+	return schema.Compare(a.getScalar(), b.getScalar())
 }
 
 // IsIdentical reports whether no function can distinguish two values of one type. 1.0 equals 1.00, but is not identical.
@@ -161,13 +209,15 @@ func IsIdentical(a, b Value) bool {
 	if elements, isArray := a.object.([]Value); isArray {
 		return !b.IsNull() && slices.EqualFunc(elements, b.GetElements(), IsIdentical)
 	}
-	return a.object == b.object && (a.scalar == b.scalar ||
-		a.scalar.Type == schema.TypeNumeric && a.scalar.GetScale() == b.scalar.GetScale() && Compare(a, b) == 0)
+	return a == b || a.kind == schema.TypeNumeric && a.scale == b.scale && Compare(a, b) == 0
 }
 
 // AppendKey appends a prefix-free encoding, which is equal for two values of one type exactly if they compare equal.
 func (v Value) AppendKey(key []byte) []byte {
-	key = v.scalar.AppendIdentity(key)
+	if v.kind == schema.TypeBigint {
+		return binary.LittleEndian.AppendUint64(append(key, byte(v.kind)), uint64(v.integer))
+	}
+	key = v.getScalar().AppendIdentity(key)
 	switch object := v.object.(type) {
 	case Interval:
 		normalized := object.normalize()
