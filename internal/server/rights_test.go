@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
@@ -39,6 +40,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 		}
 		f.createTable(openClient("admin"))
 		require.NoError(t, f.client.CreateTable(ctx, client.TableSpec{Name: "other", Families: []client.Family{{Name: family}}}))
+		query := &aggregate.Select{Schema: f.setSchema(client.TableSchema{Key: "{key}", Columns: "key text"})}
 		billing := openClient("clients/billing")
 		table, key := billing.Table(tableName), []byte("a")
 
@@ -51,6 +53,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 			func() error { _, _, err := table.ExplainGet(ctx, key, nil); return err },
 			func() error { _, err := table.ListRegions(ctx); return err },
 			func() error { _, err := table.Count(ctx, client.Range{}); return err },
+			func() error { _, err := listResults(ctx, table, query, nil); return err },
 			func() error { _, err := listGroups(ctx, table, client.Range{}, newAggregateOptions(0)); return err },
 			func() error {
 				_, err := listRangeRows(ctx, table, []client.Range{{}}, client.ScanOptions{})

@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -107,6 +108,17 @@ func (f *fixture) setSchema(definition client.TableSchema) *schema.Schema {
 	parsed, err := schema.Parse(schema.Definition(definition))
 	require.NoError(f.t, err)
 	return parsed
+}
+
+func TestSchemaNeedsClusterVersion4(t *testing.T) {
+	runCluster(t, memcluster.Options{ClusterVersion: clusterversion.V3}, func(t *testing.T, f *fixture) {
+		definition := client.TableSchema{Key: "{key}", Columns: "key text"}
+		require.ErrorContains(t, f.table.SetSchema(t.Context(), definition), "upgrade finalize")
+		f.FinalizeUpgrade()
+		f.setSchema(definition)
+		change := client.TableChange{SetAttributes: map[string][]byte{schema.Attribute: []byte(`{"key":"{other}","columns":"key text"}`)}}
+		require.ErrorContains(t, f.table.Alter(t.Context(), change), "not among the columns")
+	})
 }
 
 func TestSuspendedSelectReadsEachRowOnceAfterRegionChanges(t *testing.T) {

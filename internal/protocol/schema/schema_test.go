@@ -73,8 +73,9 @@ func FuzzSchema(f *testing.F) {
 			return
 		}
 		if values := make([]Value, len(parsed.Columns)); parsed.DecodeKey(stored, values) {
-			key, fits := []byte(parsed.KeyStart), true
+			key := []byte(parsed.KeyStart)
 			for index, part := range parsed.KeyParts {
+				var fits bool
 				key, fits = parsed.AppendPart(key, index, values[part.Column])
 				require.True(t, fits)
 			}
