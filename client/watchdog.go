@@ -17,6 +17,8 @@ const (
 	// reply. On an overloaded server, a new connection waits at the end of the backlog.
 	slowReplyTimeout   = 20 * time.Second
 	slowServerDuration = time.Minute
+	// delayPerStalledCall spaces the passes over the stalled calls, of which an overload leaves thousands.
+	delayPerStalledCall = 50 * time.Microsecond
 )
 
 // watchdog follows all of a client's calls in flight with one timer, so that a late reply
@@ -173,7 +175,7 @@ func (w *watchdog) checkCalls() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now, stallTimeout := time.Now(), min(w.router.poller.getStallTimeout(), w.timeout)
-	delay := stallTimeout
+	delay, minDelay := stallTimeout, time.Duration(0)
 	for c := w.oldest; c != nil; c = c.next {
 		age := now.Sub(c.sendTime)
 		if age < stallTimeout && c.silence.start.IsZero() {
@@ -183,6 +185,7 @@ func (w *watchdog) checkCalls() {
 			}
 			break
 		}
+		minDelay += delayPerStalledCall
 		if reason := w.checkStalledCall(c, now); reason != nil {
 			c.cancelRequest(reason)
 			if errors.Is(reason, errSilent) {
@@ -194,7 +197,7 @@ func (w *watchdog) checkCalls() {
 	}
 	w.hasNewCache = false
 	if w.oldest != nil {
-		w.timer.Reset(delay)
+		w.timer.Reset(max(delay, min(minDelay, silenceTimeout)))
 	}
 }
 

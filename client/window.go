@@ -83,20 +83,20 @@ func (o *operation) getTerms() rpc.Terms {
 	return terms
 }
 
-// needsTurn reports whether the next attempt must wait for a window of destination.
+// needsTurn reports whether the next attempt must wait for a window of destination. A single row waits in its connection instead.
 func (o *operation) needsTurn(destination *route) bool {
-	return (o.progress == nil || !o.progress.hasOutcome.Load()) && destination.server.connection.IsWindowFull(o.progress.getWindow())
+	return o.progress != nil && !o.progress.hasOutcome.Load() && destination.server.connection.IsWindowFull(o.progress.window)
 }
 
 // waitForTurn returns once the operation may send to destination, or that route has changed. The caller then
 // finds the route again, and finishes the turn after it has sent its request. An error ends the operation.
 func (o *operation) waitForTurn(destination *route, hasOtherTurn bool) (*rpc.Turn, error) {
 	o.beginStall()
-	terms, start := admission.Terms{Timeout: o.getTerms().Timeout, HasBegun: hasOtherTurn}, time.Now()
-	turn := destination.server.connection.RequestTurn(o.progress.getWindow(), terms)
+	terms, start := o.getTerms(), time.Now()
+	turn := destination.server.connection.RequestTurn(terms.Window, admission.Terms{Timeout: terms.Timeout, HasBegun: hasOtherTurn})
 	err := o.awaitDecision(turn, destination)
 	waitDuration := time.Since(start)
-	o.isDelayed = o.isDelayed || waitDuration >= min(rpc.MinReportedDelay, terms.Timeout/8)
+	o.isDelayed = terms.AfterWait(waitDuration).IsDelayed
 	o.stallTime = o.stallTime.Add(waitDuration) // The wait lengthens no backoff.
 	if err != nil && o.ctx.Err() != nil {
 		err = newContextError(o.ctx, rpc.ErrBacklog)
@@ -111,10 +111,6 @@ func (o *operation) awaitDecision(turn *rpc.Turn, destination *route) error {
 	knownSilence, silenceChecks := silence{time.Now(), connection.GetProgress()}, time.Tick(silenceCheckInterval)
 	router.poller.waiterCount.Add(1)
 	defer router.poller.waiterCount.Add(-1)
-	var outcome chan struct{}
-	if o.progress != nil {
-		outcome = o.progress.outcome
-	}
 	for cache, decided := router.cache.Load(), turn.Decided; !cache.isRerouted(o.table.name, destination); cache = router.cache.Load() {
 		router.poller.startPoll()
 		select {
@@ -130,7 +126,7 @@ func (o *operation) awaitDecision(turn *rpc.Turn, destination *route) error {
 			} else {
 				return nil
 			}
-		case <-outcome:
+		case <-o.progress.outcome:
 			if o.progress.isShed.Load() && !o.progress.isBegun() {
 				return errBacklog
 			}

@@ -40,6 +40,7 @@ type Waiter struct {
 	terms       Terms
 	arrivalTime time.Time
 	hasLeft     bool
+	onDecided   func(time.Duration, error)
 	// byteCount and granted are those of a waiter for memory.
 	byteCount int
 	granted   chan struct{}
@@ -73,9 +74,18 @@ func (q *Queue) GetLength() int { return q.waiterCount }
 // AddWaiter queues an operation. Waiters with different first keys take turns, as do those with
 // the same first and different second keys, and so on. All callers pass as many keys.
 func (q *Queue) AddWaiter(terms Terms, keys ...any) *Waiter {
-	waiter := &Waiter{Decided: make(chan struct{}), terms: terms, arrivalTime: time.Now()}
+	return q.pushWaiter(&Waiter{Decided: make(chan struct{}), terms: terms}, keys)
+}
+
+// AddCallback is AddWaiter for a waiter without Decided. The method that decides it calls onDecided, which must not use the queue.
+func (q *Queue) AddCallback(terms Terms, onDecided func(waitDuration time.Duration, err error)) *Waiter {
+	return q.pushWaiter(&Waiter{onDecided: onDecided, terms: terms}, nil)
+}
+
+func (q *Queue) pushWaiter(waiter *Waiter, keys []any) *Waiter {
+	waiter.arrivalTime = time.Now()
 	q.waiterCount++
-	if terms.HasBegun {
+	if waiter.terms.HasBegun {
 		q.begun.pushWaiter(keys, waiter)
 	} else {
 		q.decayCounts(waiter.arrivalTime)
@@ -133,7 +143,12 @@ func (q *Queue) findCandidate(waiters *roundRobin, now time.Time) *Waiter {
 func (q *Queue) decideWaiter(waiter *Waiter, err error) {
 	q.waiterCount--
 	waiter.hasLeft, waiter.Err = true, err
-	close(waiter.Decided)
+	if onDecided := waiter.onDecided; onDecided != nil {
+		waiter.onDecided = nil
+		onDecided(time.Since(waiter.arrivalTime), err)
+	} else {
+		close(waiter.Decided)
+	}
 }
 
 func (q *Queue) decayCounts(now time.Time) {

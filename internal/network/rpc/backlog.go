@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"errors"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -15,6 +17,8 @@ const (
 	minTargetDelay, maxTargetDelay = 10 * time.Millisecond, 100 * time.Millisecond
 	// From backloggedCallCount unanswered calls, probes measure how long the server needs to read a request.
 	backloggedCallCount = 16
+	// A reply may wait for the poller, and then for its reader, each as long as a goroutine does.
+	ownDelayFactor = 2
 )
 
 // shedDetail marks the refusals of an admission.Queue.
@@ -77,6 +81,8 @@ type backlogLimit struct {
 	probedCounts [windowCount]int
 	// calmDelay is the shortest round trip that the connection has had.
 	calmDelay time.Duration
+	// ownDelay is how long a goroutine that began with the probe has waited for a processor, or nil until it runs.
+	ownDelay *atomic.Pointer[time.Duration]
 }
 
 func (l *backlogLimit) countCalls(window Window) int {
@@ -108,17 +114,12 @@ func (l *backlogLimit) growWindow(window Window, size int) {
 	}
 }
 
-// recordSent follows each call of a Client's SendWithTerms.
-func (l *backlogLimit) recordSent(callID uint32, terms Terms) {
-	l.targetDelay = min(max(terms.Timeout/4, minTargetDelay, l.targetDelay-l.targetDelay/8), maxTargetDelay)
-	if terms.Window == WindowRow || terms.HasBegun {
-		return
-	}
+func (l *backlogLimit) addBulkCall(callID uint32, window Window) {
 	if l.bulkCalls == nil {
 		l.bulkCalls = map[uint32]bulkCall{}
 	}
-	l.windows[terms.Window].sentCount++
-	l.bulkCalls[callID] = bulkCall{terms.Window, l.windows[terms.Window].sentCount}
+	l.windows[window].sentCount++
+	l.bulkCalls[callID] = bulkCall{window, l.windows[window].sentCount}
 }
 
 // recordReply follows each reply, and each call that was dropped unsent.
@@ -137,9 +138,19 @@ func (l *backlogLimit) recordReply(reply header) {
 	}
 }
 
+// getProbeDelay leaves out the network and the client. One that lacks processors reads its replies late, and
+// a small window would only lower its rate further.
+func (l *backlogLimit) getProbeDelay(now time.Time) time.Duration {
+	ownDelay := l.ownDelay.Load()
+	if ownDelay == nil {
+		return 0
+	}
+	return now.Sub(l.probeTime) - l.calmDelay - ownDelayFactor**ownDelay
+}
+
 func (l *backlogLimit) finishProbe(now time.Time) {
 	l.isProbing, l.calmDelay = false, min(l.calmDelay, now.Sub(l.probeTime))
-	delay := now.Sub(l.probeTime) - l.calmDelay
+	delay := l.getProbeDelay(now)
 	if delay <= l.targetDelay {
 		l.growWindow(WindowRow, int(time.Duration(l.probedCounts[WindowRow])*l.targetDelay/max(delay, l.targetDelay/2)))
 		return
@@ -149,24 +160,47 @@ func (l *backlogLimit) finishProbe(now time.Time) {
 	}
 }
 
-// probeBacklogLocked precedes each call of SendWithTerms. The caller flushes the writer.
+// admitCallLocked is enqueueCallLocked that applies terms, unless they are nil.
+func (c *clientConn) admitCallLocked(request header, terms *Terms, payload []byte, onReply func([]byte, error)) bool {
+	if terms == nil {
+		return c.enqueueCallLocked(request, payload, onReply)
+	}
+	c.probeBacklogLocked()
+	l := &c.backlog
+	l.targetDelay = min(max(terms.Timeout/4, minTargetDelay, l.targetDelay-l.targetDelay/8), maxTargetDelay)
+	if terms.Window == WindowRow && !l.hasRoom(WindowRow) {
+		return c.holdCallLocked(request.kind, *terms, payload, onReply)
+	}
+	isQueued := c.enqueueCallLocked(request, payload, onReply)
+	if isQueued && terms.Window != WindowRow && !terms.HasBegun {
+		l.addBulkCall(c.lastCallID, terms.Window)
+	}
+	return isQueued
+}
+
+// probeBacklogLocked sends a probe if one is due. The caller flushes the writer.
 func (c *clientConn) probeBacklogLocked() {
 	l := &c.backlog
 	if !c.established || l.unansweredCount < backloggedCallCount && l.windows[WindowRow].size == 0 {
 		return
 	}
 	now := time.Now()
-	switch age := now.Sub(l.probeTime); {
-	case l.isProbing && age > l.calmDelay+l.targetDelay: // Its reply may take several times as long.
+	switch {
+	case l.isProbing && l.getProbeDelay(now) > l.targetDelay: // Its reply may take several times as long.
 		for window := range windowCount {
 			l.shrinkWindow(window, l.countCalls(window), l.targetDelay)
 		}
 		c.client.hasWindows.Store(true)
-	case !l.isProbing && (age > l.targetDelay/4 || l.windows[WindowRow].queue.GetLength() > 0):
+	case !l.isProbing && (now.Sub(l.probeTime) > l.targetDelay/4 || l.windows[WindowRow].queue.GetLength() > 0):
 		for window := range windowCount {
 			l.probedCounts[window] = l.countCalls(window)
 		}
-		l.probeTime = now
+		ownDelay := new(atomic.Pointer[time.Duration])
+		l.probeTime, l.ownDelay = now, ownDelay
+		go func() {
+			runtime.Gosched()
+			ownDelay.Store(new(time.Since(now)))
+		}()
 		l.isProbing = c.enqueueCallLocked(header{kind: uint8(MethodProbe)}, nil, func([]byte, error) {
 			c.client.mutex.Lock()
 			defer c.client.mutex.Unlock()
@@ -175,10 +209,10 @@ func (c *clientConn) probeBacklogLocked() {
 	}
 }
 
-// admitTurnsLocked follows each change that may have made room in a window.
+// admitTurnsLocked follows each change that may have made room in a window of bulk work.
 func (c *clientConn) admitTurnsLocked() {
 	hasWindows := false
-	for window := range windowCount {
+	for window := WindowRow + 1; window < windowCount; window++ {
 		state := &c.backlog.windows[window]
 		for state.queue.GetLength() > 0 && (c.hasFailed.Load() || c.backlog.hasRoom(window)) && state.queue.AdmitNext() {
 			state.turnCount++
@@ -190,7 +224,7 @@ func (c *clientConn) admitTurnsLocked() {
 	}
 }
 
-// Turn is the position of a call in the queue of a full Window.
+// Turn is the position of a call in the queue of a full Window other than WindowRow.
 type Turn struct {
 	*admission.Waiter
 	conn       *clientConn

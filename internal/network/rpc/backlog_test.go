@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -16,7 +17,7 @@ import (
 func callInWindow(client *Client, window Window, timeout time.Duration) bool {
 	deadline, expiry := time.Now().Add(timeout), time.After(timeout)
 	var turn *Turn
-	if client.IsWindowFull(window) {
+	if window != WindowRow && client.IsWindowFull(window) {
 		turn = client.RequestTurn(window, admission.Terms{Timeout: timeout})
 		select {
 		case <-turn.Decided:
@@ -87,7 +88,7 @@ func TestQueueDelayLimitsOnlyItsWindow(t *testing.T) {
 		})
 		time.AfterFunc(5*time.Second, func() {
 			require.True(t, client.IsWindowFull(WindowBatch))
-			require.False(t, client.IsWindowFull(WindowRow) || client.IsWindowFull(WindowScan))
+			require.False(t, client.IsWindowFull(WindowScan))
 		})
 		checkOverload(t, client, WindowBatch, serviceTime, 2*time.Second, 5)
 		require.Less(t, maxDelay, 6*maxTargetDelay)
@@ -103,10 +104,44 @@ func TestCallsThatWaitInsideTheServerAreNoBacklog(t *testing.T) {
 		_, server, client := startMemoryPair(t)
 		server.Handle(methodCustom, func(call *Call) { call.Detach() })
 		for range 10 * backloggedCallCount {
-			require.False(t, client.IsWindowFull(WindowRow))
 			client.SendWithTerms(methodCustom, Terms{}, nil, func([]byte, error) {})
+			require.Empty(t, client.current.held.waiters)
 			time.Sleep(maxTargetDelay)
 		}
+	})
+}
+
+func TestCanceledHeldCallIsNeverSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, server, client := startMemoryPair(t)
+		requireEcho(t, client)
+		var receivedCount atomic.Int64
+		server.Handle(methodCustom, func(call *Call) {
+			time.Sleep(100 * time.Millisecond)
+			receivedCount.Add(1)
+			call.Reply(nil)
+		})
+		var calls sync.WaitGroup
+		unsentCount := 0
+		for index := range 400 {
+			calls.Add(1)
+			pending := client.SendWithTerms(methodCustom, Terms{Terms: admission.Terms{Timeout: time.Hour}}, nil, func(_ []byte, err error) {
+				assert.NoError(t, err)
+				calls.Done()
+			})
+			if time.Sleep(10 * time.Millisecond); index%2 == 0 {
+				continue
+			}
+			if isCanceled, isSent := pending.CancelCall(); isCanceled {
+				if calls.Done(); !isSent {
+					unsentCount++
+				}
+			}
+		}
+		calls.Wait()
+		requireEcho(t, client)
+		require.Greater(t, unsentCount, 100)
+		require.EqualValues(t, 400-unsentCount, receivedCount.Load())
 	})
 }
 

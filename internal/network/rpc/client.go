@@ -24,7 +24,7 @@ type Client struct {
 	address string
 	// identitySource is network, or nil.
 	identitySource IdentitySource
-	// hasWindows is set while a Window of the current connection is limited.
+	// hasWindows is set while a Window for bulk work of the current connection is limited.
 	hasWindows atomic.Bool
 	// hotMemory is that of the last established connection.
 	hotMemory [transport.MaxHotSpanCount]atomic.Uintptr
@@ -135,15 +135,9 @@ func (c *Client) enqueueRequest(request header, terms *Terms, payload []byte, on
 	if conn.established {
 		writer = &conn.writer
 	}
-	if terms != nil {
-		conn.probeBacklogLocked()
-	}
-	if c.identitySource != nil && !conn.identifyLocked(c.identitySource) || !conn.enqueueCallLocked(request, payload, onReply) {
+	if c.identitySource != nil && !conn.identifyLocked(c.identitySource) || !conn.admitCallLocked(request, terms, payload, onReply) {
 		return PendingCall{}, writer, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
 			c.address, conn.pending.count, conn.writer.unwrittenBytes.Load())
-	}
-	if terms != nil {
-		conn.backlog.recordSent(conn.lastCallID, *terms)
 	}
 	return PendingCall{conn, conn.lastCallID}, writer, nil
 }

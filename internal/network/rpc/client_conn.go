@@ -35,6 +35,7 @@ type clientConn struct {
 	isWatched   bool // by a caller of Connect
 	lastCallID  uint32
 	pending     pendingCalls
+	held        heldCalls
 	backlog     backlogLimit
 	// isIdentified is set once a MethodIdentify with expectedClusterID is queued.
 	isIdentified      bool
@@ -116,10 +117,11 @@ func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply f
 	return true
 }
 
-func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), established bool) {
+func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), isSent bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	return c.pending.removeCall(callID), c.established
+	onReply = c.pending.removeCall(callID)
+	return onReply, !c.dropHeldCallLocked(callID) && c.established
 }
 
 // removeAnsweredCall returns nil if the call was canceled.
@@ -153,10 +155,14 @@ func (c *clientConn) handleOversizedFrame(header, error) {}
 
 func (c *clientConn) finishBatch() (needsEnd bool) {
 	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
 	c.client.readCount++
 	c.admitTurnsLocked()
-	return c.pending.count > 0 || c.isWatched
+	needsEnd, hasHeldCalls := c.pending.count > 0 || c.isWatched, len(c.held.waiters) > 0
+	c.client.mutex.Unlock()
+	if hasHeldCalls {
+		c.releaseHeldCalls()
+	}
+	return needsEnd
 }
 
 // failConnection ends the connection. The first failure is the one reported.

@@ -25,17 +25,29 @@ type Terms struct {
 	IsDelayed bool
 }
 
-// SendWithTerms is Send for a request for rows, which counts in terms.Window.
-func (c *Client) SendWithTerms(method Method, terms Terms, payload []byte, onReply func(payload []byte, err error)) PendingCall {
+// AfterWait returns the terms of a call that has waited for a Window.
+func (t Terms) AfterWait(duration time.Duration) Terms {
+	t.IsDelayed = t.IsDelayed || duration >= min(MinReportedDelay, t.Timeout/8)
+	t.Timeout -= duration
+	return t
+}
+
+func (t Terms) encodeField() uint32 {
 	// Rounding up lets the caller's deadline pass before the server's.
-	request := header{kind: uint8(method), timeoutMilliseconds: uint32(min(max(terms.Timeout.Milliseconds(), 0)+1, maxTermsMilliseconds))}
-	if terms.HasBegun {
-		request.timeoutMilliseconds |= hasBegunFlag
+	field := uint32(min(max(t.Timeout.Milliseconds(), 0)+1, maxTermsMilliseconds))
+	if t.HasBegun {
+		field |= hasBegunFlag
 	}
-	if terms.IsDelayed {
-		request.timeoutMilliseconds |= isDelayedFlag
+	if t.IsDelayed {
+		field |= isDelayedFlag
 	}
-	return c.sendRequest(request, &terms, payload, onReply)
+	return field
+}
+
+// SendWithTerms is Send for a request for rows, which counts in terms.Window. While WindowRow is full, its
+// calls are held, and may be reordered or fail with ErrBacklog. So payload must not change until the call has ended.
+func (c *Client) SendWithTerms(method Method, terms Terms, payload []byte, onReply func(payload []byte, err error)) PendingCall {
+	return c.sendRequest(header{kind: uint8(method), timeoutMilliseconds: terms.encodeField()}, &terms, payload, onReply)
 }
 
 // GetTerms decodes what SendWithTerms sent. The terms of a client of release 0.5.0 are zero.

@@ -26,11 +26,10 @@ import (
 )
 
 var (
-	overloadFactor        = flag.Float64("overload-factor", 5, "offered load of BenchmarkOverload, as a multiple of the capacity")
-	overloadDuration      = flag.Duration("overload-duration", 12*time.Second, "duration of that load")
-	overloadTimeout       = flag.Duration("overload-timeout", 5*time.Second, "timeout of its calls; 0 for none")
-	overloadClientCount   = flag.Int("overload-clients", 64, "number of its clients")
-	overloadBusyLoopCount = flag.Int("overload-busy-loops", 0, "processes that slow its nodes, for callers with too few cores")
+	overloadFactor      = flag.Float64("overload-factor", 5, "offered load of BenchmarkOverload, as a multiple of the capacity")
+	overloadDuration    = flag.Duration("overload-duration", 12*time.Second, "duration of that load")
+	overloadTimeout     = flag.Duration("overload-timeout", 5*time.Second, "timeout of its calls; 0 for none")
+	overloadClientCount = flag.Int("overload-clients", 64, "number of its clients")
 )
 
 const (
@@ -68,9 +67,6 @@ func BenchmarkOverload(b *testing.B) {
 			}
 			f.pinNodes(cores[:1], f.listAllNames()...)
 			pinProcess(b, ownPID, cores[1:]...)
-			for range *overloadBusyLoopCount {
-				startBusyLoop(b, cores[0])
-			}
 			f.measureOverload(b, f.newOverloadCall(kind, tables), f.newOverloadCall("get", tables))
 		})
 	}
@@ -109,13 +105,6 @@ func (f *fixture) pinNodes(cores []string, names ...string) {
 
 func (f *fixture) listAllNames() []string {
 	return slices.Concat(f.ListServerNames(), f.ListCoordinatorNames(), f.ListGatewayNames())
-}
-
-// startBusyLoop ends with the benchmark, or after waitTimeout.
-func startBusyLoop(b *testing.B, core string) {
-	command := exec.CommandContext(b.Context(), "taskset", "-c", core, "bash", "-c", fmt.Sprintf("while ((SECONDS < %.0f)); do :; done", waitTimeout.Seconds()))
-	require.NoError(b, command.Start())
-	b.Cleanup(func() { _ = command.Wait() }) // It was killed.
 }
 
 // openLoop starts calls at a fixed rate, whatever their latency.
