@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -114,9 +115,16 @@ func (a *asyncCall) encodeRequest(payload []byte, target clientrpc.Target) []byt
 }
 
 func (a *asyncCall) handleFirstResult(payload []byte, err error) {
-	if err == nil {
+	switch client := a.table.client; {
+	case err == nil:
 		a.finishRequest(payload, nil)
-	} else {
+	case a.method != rpc.MethodMutate && errors.Is(err, errRerouted) && client.router.cache.Load().isRerouted(a.table.name, &a.first.destination):
+		// A failover reroutes many reads at once, and a goroutine would double the cost of each resend.
+		a.recordFailedAttempt(&a.first.attempt, err)
+		a.lastErr = err
+		client.retryCount.Add(1)
+		a.startRequest(nil)
+	default:
 		go a.retryRequest(err)
 	}
 }

@@ -118,3 +118,19 @@ func TestStartGetFirstCrossesEmptyRegions(t *testing.T) {
 		}
 	})
 }
+
+func TestReroutedCallbackReadKeepsItsTimeout(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		const timeout = 3 * time.Second
+		table := cluster.openTable("client", Config{Timeout: timeout})
+		require.NoError(t, awaitAppend(t.Context(), table, "a"))
+		cluster.fabric.Isolate("server-1")
+		cluster.fabric.Isolate("server-2") // the successor
+		go cluster.recoverServer(1)
+		start := time.Now()
+		_, err := awaitGet(t.Context(), table, "a")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.InDelta(t, timeout, time.Since(start), float64(silenceTimeout))
+		require.NotZero(t, table.client.GetCounters().RetryCount)
+	})
+}
