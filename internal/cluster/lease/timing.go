@@ -35,6 +35,8 @@ const (
 	minSilenceTimeout = 50 * time.Millisecond
 	maxSilenceTimeout = 1500 * time.Millisecond
 	delayFactor       = 4
+	// maxCalmTimeout covers the delays of a busy server on a calm network.
+	maxCalmTimeout = 100 * time.Millisecond
 	// decayTickCount gives a peak delay a half-life of 2 s.
 	decayTickCount = 289
 	// assumedPeakDelay applies to a new process, and for holdDownPeriod after a needless takeover:
@@ -92,8 +94,8 @@ func (t *silenceTimeout) addTick(now time.Duration) {
 	t.duration = minSilenceTimeout + delayFactor*t.peakDelay
 }
 
-// getLease exceeds the timeout under noise, because a segment needs its slowest replica. On a
-// calm network it ends with the timeout, and so delays no seal.
+// getLease exceeds the timeout under noise, because a segment needs its slowest replica. Up to
+// maxCalmTimeout it ends with the timeout, and so delays no seal.
 func (t *silenceTimeout) getLease() time.Duration {
-	return min(2*t.duration-minSilenceTimeout, t.duration+minSilenceTimeout, maxReplicaLease)
+	return min(t.duration+min(max(t.duration-maxCalmTimeout, 0), minSilenceTimeout), maxReplicaLease)
 }
