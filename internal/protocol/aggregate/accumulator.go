@@ -1,7 +1,6 @@
 package aggregate
 
 import (
-	"bytes"
 	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
@@ -19,6 +18,9 @@ type accumulator struct {
 	cell   *cellInput
 	filter *condition
 	*aggregateResults
+	// A minimum also adds the batches to the maximum of the same rows, if that follows it.
+	maximum        *accumulator
+	followsMinimum bool
 	// mask has the rows of the batch that count.
 	mask, maskBuffer []uint8
 }
@@ -73,7 +75,7 @@ func (r *Reducer) addSpans(a *accumulator, spans []span) {
 		for _, rows := range spans {
 			r.addKeyParts(a, rows)
 		}
-	case !a.cell.hasNumbers: // Each row is absent or an exception.
+	case !a.cell.hasNumbers || a.followsMinimum: // Without numbers, each row is absent or an exception.
 	case a.function == FunctionSum:
 		a.addSums(spans)
 	default:
@@ -169,21 +171,23 @@ func (a *accumulator) findScale(rows span, knownScale int) int {
 }
 
 func (a *accumulator) addExtreme(rows span) {
-	numbers := a.cell.numbers[rows.start:rows.end]
-	// The maximum is the complement of the minimum of the complements.
-	flip, lowest := -int64(convertFlag(a.function == FunctionMax)), int64(math.MaxInt64)
+	numbers, lowest, highest := a.cell.numbers[rows.start:rows.end], int64(math.MaxInt64), int64(math.MinInt64)
 	if a.mask == nil {
-		minimum, maximum := columnar.FindExtremes(numbers)
-		lowest = min(minimum^flip, maximum^flip)
+		lowest, highest = columnar.FindExtremes(numbers)
 	} else {
-		mask := a.mask[rows.start:rows.end]
-		if bytes.IndexByte(mask, 1) < 0 {
-			return
-		}
-		for index, isSelected := range mask[:len(numbers)] {
+		for index, isSelected := range a.mask[rows.start:rows.end][:len(numbers)] {
 			selection := -int64(isSelected)
-			lowest = min(lowest, (numbers[index]^flip)&selection|math.MaxInt64&^selection)
+			number := numbers[index] & selection
+			lowest, highest = min(lowest, number|math.MaxInt64&^selection), max(highest, number|math.MinInt64&^selection)
 		}
 	}
-	a.addValue(rows.group, a.cell.convertNumber(lowest^flip))
+	switch {
+	case lowest > highest: // No row is selected.
+	case a.function == FunctionMax:
+		a.addValue(rows.group, a.cell.convertNumber(highest))
+	default:
+		if a.addValue(rows.group, a.cell.convertNumber(lowest)); a.maximum != nil {
+			a.maximum.addValue(rows.group, a.cell.convertNumber(highest))
+		}
+	}
 }

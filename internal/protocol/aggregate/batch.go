@@ -45,8 +45,9 @@ type batchState struct {
 	variableState
 	cellKeys []*cellInput
 	// generation increases when constantKeys, which are the group keys that a batch shares, change.
-	generation   int32
-	constantKeys []schema.Value
+	generation      int32
+	constantKeys    []schema.Value
+	constantColumns []int
 }
 
 // ReduceRun implements merge.RunReducer.
@@ -198,9 +199,9 @@ func (r *Reducer) computeMasks() {
 			a.mask = intersectMasks(&a.maskBuffer, a.mask, a.cell.present)
 		}
 	}
-	for index, key := range r.groupKeys {
-		if r.getScope(key.Column) == scopeConstant && r.constantKeys[index] != r.values[key.Column] {
-			r.constantKeys[index], r.generation = r.values[key.Column], r.generation+1
+	for index, column := range r.constantColumns {
+		if r.constantKeys[index] != r.values[column] {
+			r.constantKeys[index], r.generation = r.values[column], r.generation+1
 		}
 	}
 }
@@ -234,9 +235,15 @@ func (r *Reducer) loadRow(index int) {
 
 // addRows adds the batch's rows [start, end), none of which is an exception, to their groups.
 func (r *Reducer) addRows(start, end int) {
+	if start == end { // A short batch has no masks.
+		return
+	}
 	r.ValidRowCount += end - start
 	r.spans = resizeSlice(r.spans, end-start)
 	spanCount := 0
+	if len(r.variableKeys) > 0 && len(r.cellKeys) == 0 && r.findRowSpans(start, end) {
+		spanCount, start = end-start, end
+	}
 	for ; start < end; spanCount++ {
 		if r.selected != nil && r.selected[start] == 0 { // A span starts with a selected row, so no group is empty.
 			length := bytes.IndexByte(r.selected[start:end], 1)
@@ -265,6 +272,20 @@ func (r *Reducer) addRows(start, end int) {
 	for _, a := range r.accumulators {
 		r.addSpans(a, r.spans[:spanCount])
 	}
+}
+
+// findRowSpans makes each row a span if most have a bucket of their own, as in a load curve, and all groups are known.
+func (r *Reducer) findRowSpans(start, end int) (isDone bool) {
+	bucketIDs := r.batch.bucketIDs[start:end]
+	if 2*int(bucketIDs[len(bucketIDs)-1]-bucketIDs[0]) < len(bucketIDs) {
+		return false
+	}
+	spans, buckets, generation, differences := r.spans[:len(bucketIDs)], r.buckets, r.generation, int32(0)
+	for index, id := range bucketIDs {
+		known := buckets[id]
+		spans[index], differences = span{int32(start + index), int32(start + index + 1), known.group}, differences|(known.generation^generation)
+	}
+	return differences == 0
 }
 
 // findChange returns the index of the first element after start that differs from it, or the length.

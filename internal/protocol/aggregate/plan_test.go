@@ -122,3 +122,16 @@ func FuzzPlan(f *testing.F) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestPageOfSkippedRowsEnds(t *testing.T) {
+	reducer := NewReducer(&Plan{Select: Select{Schema: parseSchema(t, "{meter}#{time:unix}")}, Skip: SkipScan{PartCount: 1, Rest: row.Range{Start: []byte("2")}}})
+	var key []byte
+	for meter := 100_000; !reducer.isFull; meter++ {
+		require.Less(t, meter, 200_000)
+		key = fmt.Appendf(nil, "%d#1700000000", meter)
+		require.Empty(t, reducer.ReduceRow(nil, &row.Row{Key: key}))
+	}
+	resumeKey, isEnd := reducer.GetResumeKey(row.Range{}, nil, true)
+	require.False(t, isEnd)
+	require.Equal(t, key, resumeKey)
+}

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A page ends after maxPageWork, which is about as many nanoseconds. The others are the cost of a batch,
-	// and those of one term in a row, in an interval of the variable, and in a vector.
-	maxPageWork                                          = 2_000_000
-	batchWork, rowWork, intervalWork, vectorTermsPerWork = 200, 20, 10, 2
+	// A page ends after maxPageWork, which is about as many nanoseconds. The others are the cost of a key and of a
+	// batch, and those of one term in a row, in an interval of the variable, and in a vector.
+	maxPageWork                                                   = 2_000_000
+	keyWork, batchWork, rowWork, intervalWork, vectorTermsPerWork = 50, 200, 20, 10, 2
 	// A page also ends when its results have maxResultBytes, where a value of a group counts for groupValueBytes.
 	maxResultBytes, groupValueBytes = 1 << 20, 48
 )
@@ -94,6 +94,8 @@ func NewReducer(plan *Plan) *Reducer {
 			r.variableKeys, r.intervalKeys = append(r.variableKeys, compiled), append(r.intervalKeys, 0)
 		} else if cell := r.findCell(key.Column); cell != nil {
 			r.cellKeys = append(r.cellKeys, cell)
+		} else {
+			r.constantColumns = append(r.constantColumns, key.Column)
 		}
 	}
 	r.rowKeys, r.constantKeys = make([]schema.Value, len(r.groupKeys)), make([]schema.Value, len(r.groupKeys))
@@ -103,6 +105,10 @@ func NewReducer(plan *Plan) *Reducer {
 			if a.column, a.cell = aggregate.Column, r.findCell(aggregate.Column); a.cell != nil && a.function > FunctionCount {
 				a.cell.needsNumbers = true
 			}
+		}
+		if last := len(r.accumulators) - 1; last >= 0 && a.function == FunctionMax && a.cell != nil && a.filter == nil &&
+			r.Aggregates[last] == (Aggregate{Function: FunctionMin, Column: a.column}) {
+			r.accumulators[last].maximum, a.followsMinimum = a, true
 		}
 		if len(r.accumulators) == len(r.aggregateResults) {
 			r.aggregateResults = append(r.aggregateResults, new(aggregateResults))
@@ -198,10 +204,11 @@ func (r *Reducer) isOverBudget() bool {
 
 // admitRow reports whether the page reads the row with key.
 func (r *Reducer) admitRow(key []byte) bool {
-	if r.isOverBudget() && r.ValidRowCount > 0 {
+	if r.isOverBudget() {
 		r.stopAt(key)
 		return false
 	}
+	r.work += keyWork
 	return r.keys.admitKey(key)
 }
 
