@@ -74,6 +74,7 @@ func (b *binder) addAggregateCall(calls *selectCalls, call *aggregateCall, resul
 		}
 		call.order = call.order.appendAscending(call.arguments...)
 	}
+	b.countWork(len(calls.aggregates))
 	for _, existing := range calls.aggregates {
 		if existing.function == call.function && existing.isDistinct == call.isDistinct && existing.order.isEqualTo(call.order) &&
 			slices.EqualFunc(existing.listExpressions(), call.listExpressions(), isEqual) {
@@ -143,6 +144,7 @@ func (b *binder) bindWindowCall(s *scope, call *aggregateCall, definition *ast.W
 		}
 	}
 	order = sortOrder{}.appendAscending(partition...).appendOrder(order)
+	b.countWork(len(s.calls.windows))
 	index := slices.IndexFunc(s.calls.windows, func(w *windowNode) bool { return w.partitionKeyCount == len(partition) && w.order.isEqualTo(order) })
 	if index < 0 {
 		index, s.calls.windows = len(s.calls.windows), append(s.calls.windows, &windowNode{order: order, partitionKeyCount: len(partition)})

@@ -85,7 +85,7 @@ func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 	case *ast.MinMaxExpr:
 		return b.resolveCall(getColumnName(tree), b.unifyTypes("GREATEST or LEAST", b.bindExpressions(s, getItems(tree.Args)))...)
 	case *ast.ArrayExpr:
-		refuseIf(len(getItems(tree.Elements)) == 0, "an empty ARRAY[], unlike '{}',")
+		refuseIf(len(getItems(tree.Elements)) == 0, "an empty ARRAY[] without a cast")
 		return b.resolveCall(function.ArrayName, b.unifyTypes("ARRAY", b.bindExpressions(s, getItems(tree.Elements)))...)
 	case *ast.A_Indirection:
 		subscript, isSubscript := tree.Indirection.Items[0].(*ast.A_Indices)
@@ -154,7 +154,7 @@ func (b *binder) castTo(e *expression, target *value.Type) *expression {
 	case e.resultType != value.Unknown:
 		return b.newCall(function.FindCast(e.resultType, target), e)
 	case e.operation == slotOperation:
-		index := slices.IndexFunc(b.parameters, func(parameter *expression) bool { return parameter.slot == e.slot })
+		index, _ := slices.BinarySearchFunc(b.parameters, e.slot, func(parameter *expression, slot int) int { return parameter.slot - slot })
 		if decided := b.parameters[index].resultType; decided != value.Unknown && decided != target {
 			panic(value.Errorf("42P08", "inconsistent types deduced for parameter %s: %s versus %s", e.name, decided, target))
 		}
@@ -218,6 +218,12 @@ func (b *binder) bindCast(s *scope, tree *ast.TypeCast) *expression {
 		target = target.Array
 	}
 	refuseIf(target == nil || tree.TypeName.Setof || tree.TypeName.PctType, fmt.Sprintf("type %.64s", name))
+	if array, isArray := removeParentheses(tree.Arg).(*ast.ArrayExpr); isArray && target.Element != nil && len(getItems(tree.TypeName.Typmods)) == 0 {
+		if len(getItems(array.Elements)) == 0 {
+			return newLiteral(target, value.NewArray(nil))
+		}
+		return b.resolveCall(function.ArrayName, mapSlice(b.bindExpressions(s, array.Elements.Items), func(e *expression) *expression { return b.castTo(e, target.Element) })...)
+	}
 	operand := b.bindExpression(s, tree.Arg)
 	modifiers := mapSlice(getItems(tree.TypeName.Typmods), func(modifier ast.Node) int64 {
 		number, err := strconv.ParseInt(getNumberText(modifier), 10, 32)
@@ -230,7 +236,7 @@ func (b *binder) bindCast(s *scope, tree *ast.TypeCast) *expression {
 	if target == value.IntervalType { // INTERVAL '15' MINUTE
 		unit := intervalFieldUnits[int(modifiers[0])]
 		_, err := strconv.Atoi(operand.literal.GetText())
-		refuseIf(len(modifiers) > 1 || unit == "" || err != nil, "an interval with fields, other than an integer and one field,")
+		refuseIf(operand.resultType != value.Unknown || len(modifiers) > 1 || unit == "" || err != nil, "an interval with fields, other than an integer and one field,")
 		return newLiteral(target, target.Parse(b.context, operand.literal.GetText()+" "+unit))
 	}
 	if target == value.Numeric && len(modifiers) == 1 {

@@ -160,11 +160,12 @@ func (b *binder) bindUsing(join *joinNode, left, right []namedExpression, names 
 			panic(value.Errorf(value.UndefinedColumn, "column %q specified in USING clause does not exist in both tables, or is repeated", name))
 		}
 		join.conditions = append(join.conditions, b.resolveCall("=", pair...))
+		leftType := pair[0].resultType
 		pair = b.unifyTypes("JOIN/USING", pair)
 		column := pair[0]
 		if join.isPreserved == [2]bool{true, true} {
 			column = b.newOperation(coalesceOperation, column.resultType, pair...)
-		} else if join.isPreserved[1] || !join.isPreserved[0] && pair[0].isCallOf("::") && !pair[1].isCallOf("::") {
+		} else if join.isPreserved[1] || !join.isPreserved[0] && leftType != column.resultType {
 			column = pair[1]
 		}
 		merged = append(merged, namedExpression{name, column})

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -140,7 +139,7 @@ func moveSetFunction(tree *ast.SelectStmt) *ast.SelectStmt {
 	if !isCall || call.Over != nil || call.AggFilter != nil || !slices.Contains([]string{"generate_series", "unnest"}, getSystemName(call.Funcname)) {
 		return tree
 	}
-	moved, name := *tree, cmp.Or(target.Name, getColumnName(call))
+	moved, name := *tree, getTargetName(target)
 	moved.FromClause = ast.NewNodeList(&ast.RangeFunction{Functions: ast.NewNodeList(ast.NewNodeList(call)), Alias: &ast.Alias{AliasName: name}})
 	moved.TargetList = ast.NewNodeList(ast.NewResTarget(name, ast.NewColumnRef(ast.NewString(name))))
 	return &moved
@@ -228,6 +227,7 @@ func (b *binder) newGroupReader(group *aggregateNode, calls *selectCalls) func(*
 	}
 	return func(e *expression) *expression {
 		return b.rewriteExpression(e, func(candidate *expression) *expression {
+			b.countWork(len(group.keys) / 16)
 			if index := findExpression(group.keys, candidate); index >= 0 {
 				return group.keyOutputs[index]
 			}
@@ -251,7 +251,7 @@ func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpre
 		}
 		bound := b.bindExpression(s, target.Val)
 		b.addLiterals(bound)
-		columns = append(columns, namedExpression{cmp.Or(target.Name, getColumnName(target.Val)), bound})
+		columns = append(columns, namedExpression{getTargetName(target), bound})
 		checkColumnCount(len(columns))
 	}
 	return columns

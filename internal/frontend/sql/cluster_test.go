@@ -73,6 +73,20 @@ func TestClusterEqualsPostgres(t *testing.T) {
 	})
 }
 
+// Unlike the comparisons with PostgreSQL, this needs no other program.
+func TestPushdownChangesNoResult(t *testing.T) {
+	t.Parallel()
+	tables, generator := generateTables(*firstSeed), newQueryGenerator(*firstSeed+1<<32)
+	reference, cases := newMemorySession(Options{}, tables), make([]testCase, 500)
+	for index := range cases {
+		zone, text := pickItem(generator.random, testZones...), generator.generateQuery()
+		cases[index] = testCase{zone: zone, text: text, isRandom: true, expected: runQuery(t.Context(), reference, "SET TIME ZONE '"+zone+"'; "+text)}
+	}
+	runCluster(t, *firstSeed, tables, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
+		checkCases(t, session, cases)
+	})
+}
+
 func TestClusterEqualsPostgresDuringFaults(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1000, func(t *testing.T, seed uint64, tables map[string]*testTable, cases []testCase) {

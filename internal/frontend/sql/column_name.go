@@ -6,6 +6,13 @@ import (
 	"github.com/multigres/multigres/go/common/parser/ast"
 )
 
+func getTargetName(target *ast.ResTarget) string {
+	if target.Name != "" {
+		return target.Name
+	}
+	return getColumnName(target.Val)
+}
+
 // getColumnName returns the name that PostgreSQL gives an output column without an alias.
 func getColumnName(tree ast.Node) string {
 	name, fallback := findColumnName(tree)
@@ -60,8 +67,5 @@ func getFirstColumnName(query *ast.SelectStmt) string {
 	if len(getItems(query.TargetList)) == 0 {
 		return "column1"
 	}
-	if target := query.TargetList.Items[0].(*ast.ResTarget); target.Name != "" {
-		return target.Name
-	}
-	return getColumnName(query.TargetList.Items[0].(*ast.ResTarget).Val)
+	return getTargetName(query.TargetList.Items[0].(*ast.ResTarget))
 }

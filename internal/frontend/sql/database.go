@@ -96,7 +96,8 @@ func (b *binder) bindTable(name string) relation {
 		panic(value.Errorf(value.UndefinedTable, "table %q has no schema; set one with: regiondb table schema", name))
 	}
 	r := relation{columns: b.newColumns(mapSlice(found.Columns, func(column schema.Column) Column { return Column{column.Name, value.ColumnTypes[column.Type]} }))}
-	r.plan = &scanNode{table: table{database, name, found}, columns: r.getExpressions(), disablesPushdown: b.session.disablesPushdown}
+	columns := r.getExpressions()
+	r.plan = &scanNode{table: table{database, name, found}, columns: columns, columnSlots: slotSet{}.addReads(columns...), disablesPushdown: b.session.disablesPushdown}
 	return r
 }
 

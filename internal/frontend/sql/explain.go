@@ -14,7 +14,7 @@ import (
 // maxDescriptionBytes is where the text of an expression is cut.
 const maxDescriptionBytes = 500
 
-// An explainer collects the lines of a plan. It reads no table.
+// An explainer collects the lines of a plan.
 type explainer struct {
 	x *execution
 	// subqueries holds the plans of the expressions that were described, in the order of their numbers.
@@ -212,7 +212,7 @@ func (n *scanNode) explainNode(w *explainer) ([]string, []node) {
 	known.predicates = nil
 	var lines []string
 	for _, predicate := range n.predicates {
-		if reads := (slotSet{}).addReads(predicate.condition); hasSubquery(predicate.condition) || len(reads) > len(reads.intersectSet(n.listSlots())) {
+		if hasSubquery(predicate.condition) || !n.suppliesAllSlots(predicate.condition) {
 			lines = append(lines, "Key ranges or predicate, known at run time: "+describeExpression(w, predicate.condition))
 		} else {
 			known.predicates = append(known.predicates, predicate)

@@ -200,6 +200,7 @@ func (b *builder) rewriteExpression(e *expression, replace func(*expression) *ex
 func (b *builder) substituteExpressions(expressions, sources, targets []*expression) []*expression {
 	return mapSlice(expressions, func(e *expression) *expression {
 		return b.rewriteExpression(e, func(candidate *expression) *expression {
+			b.countWork(len(sources) / 16)
 			if index := findExpression(sources, candidate); index >= 0 {
 				return targets[index]
 			}

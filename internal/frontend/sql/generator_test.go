@@ -105,7 +105,7 @@ var queryGrammar = map[string]string{
 	"positional": `row_number() | ntile(7) | lag(kwh) | lead(time, 2) | lag(pulses, -1, 0) | lag(kwh, 1, 0) | first_value(kwh) | last_value(quality) | nth_value(volts, 2)`,
 	"partition":  ` | PARTITION BY meter_id | PARTITION BY quality, meter_id | PARTITION BY {date0}`,
 	"rowFrame":   ` | ROWS 3 PRECEDING | ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING | ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING | ROWS BETWEEN 2 FOLLOWING AND 9 FOLLOWING | ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING`,
-	"rangeFrame": `pulses | pulses {direction} RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING | time {direction} RANGE '2 hours' PRECEDING | kwh {direction} RANGE BETWEEN 0.5 FOLLOWING AND 1 FOLLOWING`,
+	"rangeFrame": `pulses | pulses {direction} RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING | time {direction} RANGE '2 hours' PRECEDING | time {direction} RANGE BETWEEN '1 day' PRECEDING AND '1 day -20 hours' FOLLOWING | kwh {direction} RANGE BETWEEN 0.5 FOLLOWING AND 1 FOLLOWING`,
 
 	"any":   `{int} | {numeric} | {float} | {text} | {bool} | {timestamptz} | {timestamp} | {date} | {interval}`,
 	"small": `0 | 1 | 2 | 3 | 7 | (-1) | (-2) | 12`,

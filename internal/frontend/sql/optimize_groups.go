@@ -14,9 +14,8 @@ import (
 // partial group then take the same way through the plan, so one row can stand for them.
 type groupPlanner struct {
 	*builder
-	scan      *scanNode
-	scanSlots slotSet
-	groups    scanGroups
+	scan   *scanNode
+	groups scanGroups
 	// sources holds the expression of each of groups.keys.
 	sources    []*expression
 	termBudget int
@@ -35,7 +34,7 @@ func (n *aggregateNode) pushPartialGroups(b *builder) {
 	for input := n.input; p.scan == nil; {
 		switch step := input.(type) {
 		case *scanNode:
-			p.scan, p.scanSlots = step, step.listSlots()
+			p.scan = step
 		case *filterNode:
 			conditions, input, lastJoin = append(conditions, step.conditions...), step.input, nil
 		case *joinNode:
@@ -153,7 +152,7 @@ func (p *groupPlanner) rewriteCall(original *aggregateCall) *aggregateCall {
 	// A filter on the servers would not apply to the rows that an outer join adds, unless their argument is NULL,
 	// and would not keep a computed argument from failing on the other rows.
 	var filter *serverPredicate
-	if call.filter != nil && (column >= 0 || !call.arguments[0].readsAny(p.scanSlots) && !p.isNullable) && len(p.listOtherSlots(call.filter)) == 0 {
+	if call.filter != nil && (column >= 0 || !call.arguments[0].readsAny(p.scan.columnSlots) && !p.isNullable) && p.scan.suppliesAllSlots(call.filter) {
 		filter = p.scan.compilePredicate(call.filter, &p.termBudget)
 	}
 	if filter != nil {
@@ -229,13 +228,4 @@ func (p *groupPlanner) rewriteSum(e *expression, filter *serverPredicate) *expre
 func (p *groupPlanner) readsInexactColumn(e *expression) bool {
 	reads := slotSet{}.addReads(e)
 	return slices.ContainsFunc(p.scan.columns, func(column *expression) bool { return reads[column.slot] && !hasExactEquality(column.resultType) })
-}
-
-// listOtherSlots returns the slots that e reads from outside the scan.
-func (p *groupPlanner) listOtherSlots(e *expression) slotSet {
-	reads := slotSet{}.addReads(e)
-	for slot := range p.scanSlots {
-		delete(reads, slot)
-	}
-	return reads
 }

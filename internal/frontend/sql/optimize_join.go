@@ -8,7 +8,10 @@ import (
 // pushConditions also chooses the build side, and restricts the probe side to its keys.
 func (n *joinNode) pushConditions(b *builder, conditions []*expression) node {
 	slots := [2]slotSet{n.inputs[0].listSlots(), n.inputs[1].listSlots()}
-	b.countWork(len(slots[0]) + len(slots[1]) + len(conditions))
+	b.countWork(len(slots[0]) + len(slots[1]))
+	for _, condition := range slices.Concat(n.conditions, conditions) {
+		b.countWork(1 + condition.size/16)
+	}
 	var pushed [2][]*expression
 	for side := range 2 {
 		// No row that the other side's preservation adds can pass a condition that rejects this side's NULLs.
@@ -90,6 +93,7 @@ func (n *joinNode) deriveConditions(b *builder, side int, otherConditions []*exp
 		return nil
 	}
 	for index, key := range n.keys[side] {
+		b.countWork(len(otherConditions))
 		if key.operation == slotOperation {
 			selected, _ := partitionConditions(otherConditions, func(condition *expression) bool { return comparesWithConstants(condition, n.keys[1-side][index]) })
 			derived = append(derived, b.substituteExpressions(selected, n.keys[1-side][index:index+1], []*expression{key})...)

@@ -121,7 +121,7 @@ const maxListLength = 1000
 
 // compilePredicate returns nil if the servers cannot evaluate condition, or if its terms exceed termBudget.
 func (n *scanNode) compilePredicate(condition *expression, termBudget *int) *serverPredicate {
-	compiler := predicateCompiler{scan: n, slots: n.listSlots(), termBudget: *termBudget}
+	compiler := predicateCompiler{scan: n, slots: n.columnSlots, termBudget: *termBudget}
 	build := compiler.compileCondition(condition, 2)
 	if build == nil || n.disablesPushdown {
 		return nil

@@ -1,7 +1,10 @@
 package sql
 
 import (
+	"regexp"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/multigres/multigres/go/common/parser"
 	"github.com/multigres/multigres/go/common/parser/ast"
@@ -52,6 +55,18 @@ func newDepthError() *value.Error {
 	return value.Errorf(value.StatementTooComplex, "the statement is nested more than %d levels deep", maxDepth)
 }
 
+// The lexer takes quadratic time on a string literal that continues on many lines, and on a long run of operator characters.
+var continuationPattern = regexp.MustCompile(`'[ \t\f]*[\r\n]\s*[eE]?'`)
+
+// The lexer reads N'...' as a plain literal, and E'\xe4' as a character instead of a byte.
+var misreadStringPattern = regexp.MustCompile(`^[nN]|^[eE]'(?s:[^\\]|\\.)*\\(x[89a-fA-F][[:xdigit:]]|[2-7][0-7]{2})`)
+
+func startsWithLongOperator(text string) bool {
+	const maxLength = 32
+	return len(text) > maxLength && strings.Trim(text[:maxLength+1], "+-*/<>=~!@#%^&|`?") == "" &&
+		!strings.Contains(text[:maxLength+1], "--") && !strings.Contains(text[:maxLength+1], "/*")
+}
+
 // A nesting is an open parenthesis, bracket or CASE.
 type nesting struct {
 	// previousToken precedes it, and firstToken is the first one inside that is no parenthesis.
@@ -64,6 +79,9 @@ type nesting struct {
 // checkTokens limits the nesting before the parser runs, and refuses the forms for which
 // the parser builds a tree with another meaning; see journal/sql-engine.md.
 func checkTokens(text string) {
+	if len(continuationPattern.FindAllStringIndex(text, maxDepth)) == maxDepth {
+		panic(value.Errorf(value.StatementTooComplex, "string literals continue on %d or more lines", maxDepth))
+	}
 	lexer := parser.NewLexer(text)
 	nestings := []nesting{{}}
 	var closed nesting
@@ -71,6 +89,9 @@ func checkTokens(text string) {
 	for previous, token := int(';'), lexer.NextToken(); token != nil && token.Type != parser.EOF && !lexer.HasErrors(); previous, token = token.Type, lexer.NextToken() {
 		for index := len(nestings) - 1; index > 0 && nestings[index].firstToken == 0 && token.Type != '('; index-- {
 			nestings[index].firstToken = token.Type
+		}
+		if startsWithLongOperator(text[token.Position:]) {
+			panic(value.Errorf(value.StatementTooComplex, "more than 32 operator characters follow each other at byte %d", token.Position))
 		}
 		current := &nestings[len(nestings)-1]
 		pendingCount++
@@ -84,6 +105,10 @@ func checkTokens(text string) {
 			if len(nestings) > 1 && (token.Type != parser.END_P || previous != '.' && previous != parser.AS) {
 				closed, pendingCount, nestings = *current, current.pendingCount, nestings[:len(nestings)-1]
 			}
+		case parser.SCONST:
+			refuseIf(misreadStringPattern.MatchString(token.Text), "N'...', or the escape of a byte above 127,")
+		case parser.IDENT:
+			refuseIf(len(token.Value.Str) > 63 || !utf8.ValidString(token.Value.Str), "this name of more than 63 bytes")
 		case parser.BETWEEN:
 			current.isInBetween = true
 		case ',', ';', parser.AND, parser.OR, parser.WHEN, parser.UNION:

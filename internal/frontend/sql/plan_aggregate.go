@@ -68,6 +68,8 @@ func (a *accumulator) addRow(x *execution, call *aggregateCall, memory *memoryAc
 	}
 	if !a.folded.IsNull() {
 		next = aggregate.Combine(a.folded, next)
+	} else if aggregate.Start != nil {
+		next = aggregate.Start(next)
 	}
 	if growth := next.CountIndirectBytes() - a.folded.CountIndirectBytes(); growth != 0 {
 		memory.addBytes(growth)

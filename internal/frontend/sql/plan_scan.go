@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -13,8 +14,9 @@ import (
 type scanNode struct {
 	table
 	// columns has a slot for each column of the schema.
-	columns    []*expression
-	predicates []serverPredicate
+	columns     []*expression
+	columnSlots slotSet
+	predicates  []serverPredicate
 	// selectedColumns are indexes in columns.
 	selectedColumns      []int
 	isOrdered, isReverse bool
@@ -106,12 +108,18 @@ func (n *scanNode) emitGroups(x *execution, omittedKey *expression, emit func() 
 }
 
 func (n *scanNode) listSlots() slotSet {
-	slots := slotSet{}.addReads(n.columns...)
+	slots := maps.Clone(n.columnSlots)
 	if n.groups != nil {
 		slots.addReads(mapSlice(n.groups.keys, func(key serverOperand) *expression { return key.output })...)
 		slots.addReads(mapSlice(n.groups.aggregates, func(partial serverAggregate) *expression { return partial.output })...)
 	}
 	return slots
+}
+
+// suppliesAllSlots reports whether e depends on no row but the scan's.
+func (n *scanNode) suppliesAllSlots(e *expression) bool {
+	reads := slotSet{}.addReads(e)
+	return len(reads.intersectSet(n.columnSlots)) == len(reads)
 }
 
 func (n *scanNode) pushConditions(_ *builder, conditions []*expression) node {

@@ -46,9 +46,11 @@ type partition struct {
 type frameState struct {
 	accumulator
 	start, end int
-	result     value.Value
-	hasResult  bool
-	memory     memoryAccount
+	// edges are those of the previous row's frame.
+	edges     [2]int
+	result    value.Value
+	hasResult bool
+	memory    memoryAccount
 }
 
 func (n *windowNode) emitRows(x *execution, emit func() bool) bool {
@@ -112,7 +114,9 @@ func (p *partition) evaluatePositive(index int, call *windowCall, code string) i
 }
 
 func (p *partition) computeCall(call *windowCall, state *frameState) value.Value {
-	start, end := p.findEdge(call, 0), p.findEdge(call, 1)
+	// As in PostgreSQL, an edge never moves back, although a time minus one day does after a change of daylight saving time.
+	state.edges = [2]int{max(state.edges[0], p.findEdge(call, 0)), max(state.edges[1], p.findEdge(call, 1))}
+	start, end := state.edges[0], state.edges[1]
 	selected := start
 	switch call.function.Name {
 	case "row_number":
@@ -177,9 +181,9 @@ func (p *partition) readNeighbor(call *windowCall) value.Value {
 
 // aggregateFrame continues the previous row's accumulator if the frame has only grown.
 func (p *partition) aggregateFrame(call *windowCall, state *frameState, start, end int) value.Value {
-	if start != state.start || end < state.end {
+	if start != state.start {
 		state.memory.releaseAll()
-		*state = frameState{start: start, end: start, memory: state.memory}
+		*state = frameState{start: start, end: start, edges: state.edges, memory: state.memory}
 	}
 	for ; state.end < end; state.end, state.hasResult = state.end+1, false {
 		p.x.restoreRow(p.rows[state.end], p.carriedSlots)
@@ -196,9 +200,9 @@ func (p *partition) findEdge(call *windowCall, side int) int {
 	edge := call.edges[side]
 	var offset value.Value
 	if edge.offset != nil {
-		zero := map[*value.Type]value.Value{value.IntervalType: value.NewInterval(value.Interval{}), value.Numeric: value.NewNumeric(0, 0)}[edge.offset.resultType]
-		if zero.IsNull() {
-			zero = value.NewInteger(0)
+		zero := value.NewInteger(0)
+		if edge.offset.resultType == value.IntervalType {
+			zero = value.NewInterval(value.Interval{})
 		}
 		if offset = p.x.evaluate(edge.offset); offset.IsNull() || value.Compare(offset, zero) < 0 {
 			panic(value.Errorf(value.InvalidFrameOffset, "frame offset must not be null or negative"))

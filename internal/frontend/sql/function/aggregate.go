@@ -10,7 +10,9 @@ import (
 
 // Aggregate computes a value from the rows of a group. It has either Combine or Reduce.
 type Aggregate struct {
-	// Combine folds the next value into the previous result. It is associative, so next may be a partial result.
+	// Start, if set, converts the first value into a state that Combine may change.
+	Start func(first value.Value) value.Value
+	// Combine folds the next value into the previous result. Without Start, next may be a partial result.
 	Combine func(previous, next value.Value) value.Value
 	// Finish, if set, converts the result of Combine over rowCount rows. folded is NULL if there were none.
 	Finish func(folded value.Value, rowCount int64) value.Value
@@ -117,46 +119,57 @@ func init() {
 }
 
 // defineDeviations divides the sum of squared deviations by the number of rows less lostDegrees.
-func defineDeviations(varianceNames, deviationNames string, lostDegrees int) {
+func defineDeviations(varianceNames, deviationNames string, lostDegrees int64) {
 	for names, takesRoot := range map[string]bool{varianceNames: false, deviationNames: true} {
-		for _, operand := range append(slices.Clone(integerTypes), value.Numeric) {
-			defineAggregate(names, value.Numeric, Aggregate{Reduce: func(rows [][]value.Value) value.Value {
-				if len(rows) == lostDegrees {
-					return value.Null
-				}
-				sum, squares, count := value.NewNumeric(0, 0), value.NewNumeric(0, 0), value.NewNumeric(int64(len(rows)), 0)
-				for _, row := range rows {
-					sum, squares = value.AddNumerics(sum, row[0]), value.AddNumerics(squares, value.MultiplyNumerics(row[0], row[0]))
-				}
-				dividend := subtractNumerics(value.MultiplyNumerics(count, squares), value.MultiplyNumerics(sum, sum))
-				if value.IsZeroNumeric(dividend) {
-					return value.NewNumeric(0, 0)
-				}
-				divisor := value.NewNumeric(int64(len(rows)*(len(rows)-lostDegrees)), 0)
-				if takesRoot {
-					return value.ComputeSquareRoot(divideNumerics(dividend, divisor), value.ChooseQuotientScale(dividend, divisor))
-				}
-				return divideNumerics(dividend, divisor)
-			}}, operand)
-		}
-		defineAggregate(names, value.Float8, Aggregate{Reduce: func(rows [][]value.Value) value.Value {
-			if len(rows) == lostDegrees {
+		finishNumerics := func(state value.Value, rowCount int64) value.Value {
+			if rowCount <= lostDegrees {
 				return value.Null
 			}
-			sum := rows[0][0].GetFloat()
-			squares := sum * 0 // NaN if sum is not finite.
-			for index, row := range rows[1:] {
-				sum = addFloats(sum, row[0].GetFloat()).GetFloat()
-				deviation := float64(row[0].GetFloat()*float64(index+2)) - sum
-				squares = checkFloat(squares+deviation*deviation/float64((index+2)*(index+1)), 0, 0, true).GetFloat()
+			sum, squares, count := state.GetElements()[0], state.GetElements()[1], value.NewNumeric(rowCount, 0)
+			dividend := subtractNumerics(value.MultiplyNumerics(count, squares), value.MultiplyNumerics(sum, sum))
+			divisor := value.MultiplyNumerics(count, value.NewNumeric(rowCount-lostDegrees, 0))
+			if value.IsZeroNumeric(dividend) {
+				return value.NewNumeric(0, 0)
+			} else if takesRoot {
+				return value.ComputeSquareRoot(divideNumerics(dividend, divisor), value.ChooseQuotientScale(dividend, divisor))
 			}
-			variance := math.Abs(squares) / float64(len(rows)-lostDegrees)
+			return divideNumerics(dividend, divisor)
+		}
+		for _, operand := range append(slices.Clone(integerTypes), value.Numeric) {
+			defineAggregate(names, value.Numeric, Aggregate{Finish: finishNumerics, Combine: addNumericSquare, Start: func(first value.Value) value.Value {
+				return value.NewArray([]value.Value{first, value.MultiplyNumerics(first, first)})
+			}}, operand)
+		}
+		finishFloats := func(state value.Value, rowCount int64) value.Value {
+			if rowCount <= lostDegrees {
+				return value.Null
+			}
+			variance := math.Abs(state.GetElements()[1].GetFloat()) / float64(rowCount-lostDegrees)
 			if takesRoot {
 				return value.NewFloat(math.Sqrt(variance))
 			}
 			return value.NewFloat(variance)
+		}
+		defineAggregate(names, value.Float8, Aggregate{Finish: finishFloats, Combine: addFloatDeviation, Start: func(first value.Value) value.Value {
+			return value.NewArray([]value.Value{first, value.NewFloat(first.GetFloat() * 0), value.NewFloat(1)}) // Infinity * 0 is NaN.
 		}}, value.Float8)
 	}
+}
+
+// addNumericSquare updates the sum and the sum of squares in state.
+func addNumericSquare(state, next value.Value) value.Value {
+	sums := state.GetElements()
+	sums[0], sums[1] = value.AddNumerics(sums[0], next), value.AddNumerics(sums[1], value.MultiplyNumerics(next, next))
+	return state
+}
+
+// addFloatDeviation updates the sum, the sum of squared deviations and the count in state, by the method of Youngs and Cramer.
+func addFloatDeviation(state, next value.Value) value.Value {
+	sums := state.GetElements()
+	sum, count := addFloats(sums[0].GetFloat(), next.GetFloat()), sums[2].GetFloat()+1
+	deviation := float64(next.GetFloat()*count) - sum.GetFloat()
+	sums[0], sums[1], sums[2] = sum, checkFloat(sums[1].GetFloat()+deviation*deviation/(count*(count-1)), 0, 0, true), value.NewFloat(count)
+	return state
 }
 
 func definePercentiles() {

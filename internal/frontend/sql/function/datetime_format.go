@@ -10,7 +10,7 @@ import (
 )
 
 // formatTokenPattern matches the supported fields of to_char, and otherwise single letters, which are refused.
-var formatTokenPattern = regexp.MustCompile(`"[^"\\]*"|YYYY|IYYY|HH24|HH12|Month|Mon|Day|Dy|DDD|DD|MM|MI|MS|SSSS|SS|US|IW|ID|YY|HH|AM|PM|Q|[A-Za-z"\\]`)
+var formatTokenPattern = regexp.MustCompile(`"[^"\\]*"|YYYY|IYYY|HH24|HH12|Month|Mon|Day|Dy|DDD|DD|MM|MI|MS|SSSS|SS|US|IW|IDDD|ID|YY|HH|AM|PM|Q|[A-Za-z"\\]`)
 
 var formatLayouts = map[string]string{
 	"YYYY": "2006", "YY": "06", "MM": "01", "Mon": "Jan", "DD": "02", "DDD": "002", "Dy": "Mon",

@@ -8,7 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
-// maxPatternBytes bounds the time of one match, which cannot be canceled.
+// maxPatternBytes bounds the memory of a compiled pattern.
 const maxPatternBytes = 1000
 
 // unportablePattern finds what RE2 reads differently from PostgreSQL: most escapes, options, and [. and [= in brackets.
@@ -65,6 +65,7 @@ func defineMatch(operator string, compile func(pattern string) string, normalize
 	for name, expected := range map[string]bool{operator: true, "!" + operator: false} {
 		Define(name, value.Boolean, func(c *value.Context, a []value.Value) value.Value {
 			key := [2]string{operator, a[1].GetText()}
+			checkSearchCost(a[0].GetText(), key[1])
 			compiled := c.Patterns[key]
 			if compiled == nil {
 				if len(key[1]) > maxPatternBytes {

@@ -17,6 +17,13 @@ func checkTextBytes(byteCount int64) {
 	}
 }
 
+// checkSearchCost bounds the time of one search for a pattern or a set of characters, which cannot be canceled.
+func checkSearchCost(text, pattern string) {
+	if len(text)*len(pattern) > 4*MaxTextBytes {
+		panic(value.Errorf(value.ProgramLimitExceeded, "a text of %d bytes is too long to search for %d bytes", len(text), len(pattern)))
+	}
+}
+
 func countCharacters(v value.Value) int64 { return int64(utf8.RuneCountInString(v.GetText())) }
 
 // shiftLetters changes the case of ASCII letters only, as the collation "C" does.
@@ -54,7 +61,10 @@ func init() {
 	defineText("upper", func(s string, _ []value.Value) string { return shiftLetters(s, 'a', 'A') })
 	for name, trim := range map[string]func(string, string) string{"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight} {
 		defineText(name, func(s string, _ []value.Value) string { return trim(s, " ") })
-		defineText(name, func(s string, a []value.Value) string { return trim(s, a[1].GetText()) }, text)
+		defineText(name, func(s string, a []value.Value) string {
+			checkSearchCost(s, a[1].GetText())
+			return trim(s, a[1].GetText())
+		}, text)
 	}
 	defineText("substring substr", func(s string, a []value.Value) string { return sliceCharacters(s, a[1].GetInteger()-1, math.MaxInt64) }, integer)
 	defineText("substring substr", func(s string, a []value.Value) string {

@@ -90,6 +90,8 @@ WITH a AS MATERIALIZED (SELECT 1 AS x) SELECT * FROM (WITH a AS (SELECT x + 1 AS
 SELECT meter_id, sum(meter_id) OVER (w ROWS 1 PRECEDING), count(*) OVER (w) FROM meters WINDOW w AS (ORDER BY meter_id)
 SELECT percentile_cont(2) WITHIN GROUP (ORDER BY kwh) FROM readings
 SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY time - '2026-01-01'), round(stddev(volts)::numeric, 6), round(var_pop(volts)::numeric, 6) FROM readings
+SELECT var_pop(x), stddev(x), stddev(x::text::float8 * 0) FROM (VALUES ('Infinity'::float8)) v (x)
+SELECT meter_id, stddev(kwh), variance(pulses), stddev_pop(kwh) FROM readings GROUP BY 1
 SELECT ntile(0) OVER () FROM meters
 SELECT sum(rate) OVER (ROWS -1 PRECEDING) FROM meters
 -- Literals, casts and errors
@@ -133,3 +135,23 @@ SELECT date '2026-01-01' + '1'
 SELECT 'a' LIKE '\'
 SELECT 'a' ~ '('
 SELECT sqrt(-1.0)
+-- Overloads and common types
+SELECT ARRAY[9007199254740993, 1::float8]::int8[], ARRAY[]::int[], E'\\xe4\177', (SELECT * FROM (SELECT 1) s) AS x
+SELECT * FROM (SELECT 1.00::text::numeric AS a, 1 AS b) x JOIN (SELECT 1.0 AS a, 1.0 AS b) y USING (a, b)
+SELECT timestamptz '2026-01-01 01:00+1', timestamptz '2026-01-01 01:00-130', 'today'::date = current_date
+SELECT 'a' LIKE 'a' = true, 1 + 1 IN (2), 'a' || 'b' LIKE 'ab', 2 ^ 3 ^ 2, - 2 * 3, 1 | 2 & 3, 2 & 3 + 1
+SELECT '2026-01-01'::timestamp AT TIME ZONE 'Europe/Berlin' AT TIME ZONE 'UTC', '2026-01-01 00:00' AT TIME ZONE 'Asia/Tokyo', date '2026-01-01' AT TIME ZONE 'Asia/Tokyo'
+SELECT date_bin('1 day', '2026-01-01 05:00', '2026-01-01'), date_bin('1 day', date '2026-01-05', timestamp '2026-01-01'), date_bin('1 day', date '2026-01-05', date '2026-01-01')
+SELECT date '2026-01-05' - '2026-01-01', date '2026-01-05' - timestamp '2026-01-01', timestamptz '2026-01-05' - date '2026-01-01', date '2026-01-05' - 1::int2
+SELECT coalesce(date '2026-01-01', now()) = '2026-01-01', coalesce(date '2026-01-01', timestamp '2026-01-02'), greatest(1, 2.5, 3::float8), greatest('a', 'b'), least(NULL, NULL)
+SELECT nullif(1, 2.5), nullif(1::int8, 2), nullif(1::int2, 2::int8), nullif('a'::varchar, 'b'), nullif('1', 2), nullif(date '2026-01-01', now()), nullif(1.5, 2::float8), nullif('a'::name, 'b'::text), nullif('a'::text, 'b'::name), nullif(NULL, NULL)
+SELECT 1::int2 + 1::int2, 1::int2 * 1, 1::int2 % 2::int8, 1::int2 & 1, mod(5, 2::int8), mod(5.5, 2), abs('1'), round('1.5'), round(1), round(1, 1), trunc(1), ceil(1::int8), sign(1), sqrt(4), power(2, 3), div(7, 2)
+SELECT 'a' LIKE ANY (ARRAY['a%', 'b']), 'a' NOT LIKE ALL ('{b,NULL}'), 1 = ANY (NULL), 1 <> ALL ('{}'), NULL::int = ANY ('{}')
+SELECT 'a' IN ('a', 'b'), '1' IN (1, 2), NULL IN (1, 2), 1 IN (NULL, NULL), 1 IN ('1', 2), 1 IN (1::float8, 2.5), 'a'::varchar IN ('a', 'b'), 'a'::name IN ('a'::text, 'b')
+SELECT string_agg(name, NULL ORDER BY feeder_id), string_agg(DISTINCT name, ','), count(ALL name), sum(feeder_id ORDER BY name), array_agg(DISTINCT name ORDER BY name DESC) FROM feeders
+SELECT lag(name, 1, 'x') OVER (ORDER BY feeder_id), lag(feeder_id, 1, 0.5) OVER (ORDER BY feeder_id), lag(feeder_id, NULL) OVER (ORDER BY feeder_id), nth_value(name, NULL) OVER (), ntile(NULL) OVER () FROM feeders
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY name DESC), percentile_cont(NULL) WITHIN GROUP (ORDER BY feeder_id), mode() WITHIN GROUP (ORDER BY feeder_id DESC), percentile_cont(0.5) WITHIN GROUP (ORDER BY feeder_id) FILTER (WHERE false) FROM feeders
+SELECT DISTINCT NULL UNION SELECT 1
+SELECT NULL UNION ALL SELECT NULL UNION ALL SELECT 1
+SELECT CASE 'a' WHEN 'a' THEN NULL END, CASE WHEN NULL THEN 1 ELSE 2.0 END, CASE 1 WHEN 1.0 THEN 'a'::varchar ELSE 'b'::text END, CASE WHEN true THEN 'a'::text ELSE 'b'::varchar END
+SELECT interval '1 MINUTE 2 Seconds', interval '1.5 months', interval '0.1 days', interval '1:2', interval '100:00:00', interval '-0:0:1', interval '+1 day -1:00', interval '1 week 1 day', interval '1.0000005 s', interval '2.5 ms', interval '1.5 us'

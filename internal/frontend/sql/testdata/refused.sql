@@ -46,6 +46,10 @@ SELECT now() AT TIME ZONE 'CET'
 SELECT date_trunc('century', now())
 SELECT 'a b' ~ '\ba'
 SELECT random()
+SELECT date 'Jan 8 2027'
+SELECT 'now'::timestamptz
+SELECT interval 'P1D'
+SELECT to_char(now(), 'IDDD')
 SELECT date_trunc('century', installed) FROM meters WHERE meter_id = 0
 SELECT CASE WHEN meter_id > 1000 THEN serial ~ '\ya' END FROM meters
 EXPLAIN ANALYZE SELECT 1
@@ -63,3 +67,6 @@ WITH a AS (SELECT 1) (SELECT * FROM feeders ORDER BY 1 LIMIT 1) ORDER BY 2
 SELECT * FROM (WITH a AS (SELECT 1) (WITH a AS (SELECT 2) SELECT * FROM a)) s
 SELECT substring('abcdef' FOR 2 FROM 3)
 SELECT 1::float(10)
+SELECT E'\303\244'
+SELECT N'a'
+SELECT 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaäb

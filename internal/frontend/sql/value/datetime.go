@@ -62,9 +62,19 @@ const timePatternText = `(\d\d?):(\d\d)(?::(\d\d)(\.\d{1,9})?)?`
 var (
 	timePattern      = regexp.MustCompile(`^` + timePatternText + `$`)
 	timestampPattern = regexp.MustCompile(`^(\d{4})-(\d\d?)-(\d\d?)(?:(?: +|T)` + timePatternText + ` *| +|$)` +
-		`(?:([-+])(\d\d)(?::?([0-5]\d)(?::([0-5]\d))?)?|(Z|UTC|GMT|[A-Z]\w+/[\w/]+))?$`)
+		`(?:([-+])(\d\d?)(?::?([0-5]\d)(?::([0-5]\d))?)?|(Z|UTC|GMT|[A-Z]\w+/[\w/]+))?$`)
 	relativeDays = map[string]int64{"yesterday": -1, "today": 0, "tomorrow": 1}
 )
+
+// otherFormatPattern finds a text that PostgreSQL, which knows many more formats, may accept.
+var otherFormatPattern = regexp.MustCompile(`(?i)\d|infinity|epoch|now|allballs`)
+
+func newFormatError(text, expectedFormat string) *Error {
+	if otherFormatPattern.MatchString(text) {
+		return Errorf(FeatureNotSupported, "the format of %.100q is not supported, expected %s", text, expectedFormat)
+	}
+	return Errorf(InvalidDatetimeFormat, "invalid input syntax %.100q, expected %s", text, expectedFormat)
+}
 
 // parseDigits returns 0 for an empty text.
 func parseDigits(text string) int64 {
@@ -92,14 +102,10 @@ func parseDatetime(c *Context, text string) (midnight, timeOfDay, instant int64)
 	trimmed := trimSpace(text)
 	match := timestampPattern.FindStringSubmatch(trimmed)
 	if match == nil {
-		now := ConvertToLocal(c.Now, c.Location)
-		midnight = RoundDown(now, Day)
-		if strings.EqualFold(trimmed, "now") {
-			return midnight, now - midnight, c.Now
-		}
+		midnight = RoundDown(ConvertToLocal(c.Now, c.Location), Day)
 		days, isRelative := relativeDays[strings.ToLower(trimmed)]
 		if !isRelative {
-			panic(Errorf(InvalidDatetimeFormat, "invalid or unsupported date or timestamp %.100q, expected ISO 8601 such as 2027-01-31 12:00:00+01", text))
+			panic(newFormatError(text, "ISO 8601 such as 2027-01-31 12:00:00+01"))
 		}
 		return midnight + days*Day, 0, ConvertToInstant(midnight+days*Day, c.Location)
 	}
@@ -136,7 +142,7 @@ func parseTimestamptz(c *Context, text string) Value {
 func parseTime(_ *Context, text string) Value {
 	match := timePattern.FindStringSubmatch(trimSpace(text))
 	if match == nil {
-		panic(Errorf(InvalidDatetimeFormat, "invalid or unsupported time %.100q, expected HH:MM or HH:MM:SS", text))
+		panic(newFormatError(text, "HH:MM or HH:MM:SS"))
 	}
 	return NewInteger(composeTime(text, match[1:]))
 }

@@ -146,7 +146,7 @@ func parseInterval(_ *Context, text string) Value {
 			return NewInterval(sum)
 		}
 	}
-	panic(Errorf(InvalidDatetimeFormat, "invalid or unsupported interval %.100q, expected a text such as '1 day 2 hours' or '02:30:00'", text))
+	panic(newFormatError(text, "an interval such as '1 day 2 hours' or '02:30:00'"))
 }
 
 func appendInterval(c *Context, buffer []byte, v Value) []byte {
