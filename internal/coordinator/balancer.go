@@ -64,8 +64,8 @@ func (b *balancer) runPasses() {
 	var coalescer planning.CoalescePlanner
 	var executions sync.WaitGroup
 	defer executions.Wait()
-	measuredSplits := make(chan struct{}, 1)
-	for clock.WaitForSignal(b.termCtx, measuredSplits, b.sampler.getReportInterval()) {
+	passRequests := make(chan struct{}, 1)
+	for clock.WaitForSignal(b.termCtx, passRequests, b.sampler.getReportInterval()) {
 		if queryCluster(b.tracker, func(c clusterView) bool {
 			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < membershipDelay
 		}) {
@@ -77,8 +77,8 @@ func (b *balancer) runPasses() {
 		pairs := slices.DeleteFunc(coalescer.PlanPairs(input.Regions, input.Time), func(pair planning.RegionPair) bool {
 			return plan.IsPlanned[pair.Emptied] || plan.IsPlanned[pair.Neighbor] || planner.Candidates[pair.Neighbor.OwnerID].PendingStepCount > 0
 		})
-		for _, steps := range b.registerSteps(planner, plan, pairs, measuredSplits) {
-			executions.Go(func() { b.executeSteps(steps) })
+		for _, steps := range b.registerSteps(planner, plan, pairs) {
+			executions.Go(func() { b.executeSteps(steps, passRequests) })
 		}
 	}
 }
@@ -89,20 +89,22 @@ type balanceStep struct {
 	serverID  uint64
 	regionIDs []uint64
 	execute   func() error
+	// startsPass is set if the next pass follows at once.
+	startsPass bool
 }
 
 // registerSteps adds the steps to pendingSteps, and returns them by server.
-func (b *balancer) registerSteps(planner *planning.Planner, plan planning.BalancePlan, pairs []planning.RegionPair, measuredSplits chan struct{}) map[uint64][]balanceStep {
+func (b *balancer) registerSteps(planner *planning.Planner, plan planning.BalancePlan, pairs []planning.RegionPair) map[uint64][]balanceStep {
 	stepsByServer := map[uint64][]balanceStep{}
-	addStep := func(serverID uint64, execute func() error, regionIDs ...uint64) {
-		step := balanceStep{serverID, regionIDs, execute}
+	addStep := func(serverID uint64, execute func() error, startsPass bool, regionIDs ...uint64) {
+		step := balanceStep{serverID, regionIDs, execute, startsPass}
 		stepsByServer[serverID] = append(stepsByServer[serverID], step)
 		for _, regionID := range regionIDs {
 			b.pendingSteps.Set(regionID, step)
 		}
 	}
 	for _, split := range plan.Splits {
-		addStep(split.Region.OwnerID, func() error { return b.executePlannedSplit(split, measuredSplits) }, split.Region.Route.RegionId)
+		addStep(split.Region.OwnerID, func() error { return b.executePlannedSplit(split) }, split.ByLoad, split.Region.Route.RegionId)
 	}
 	slotsBySource := map[uint64]chan struct{}{}
 	for _, move := range plan.Moves {
@@ -114,19 +116,19 @@ func (b *balancer) registerSteps(planner *planning.Planner, plan planning.Balanc
 			slots <- struct{}{}
 			defer func() { <-slots }()
 			return b.transitions.moveToReplicaSet(b.termCtx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
-		}, move.Region.Route.RegionId)
+		}, false, move.Region.Route.RegionId)
 	}
 	for _, pair := range pairs {
 		addStep(pair.Neighbor.OwnerID, func() error {
 			return b.transitions.coalesceRegions(b.termCtx, planner, pair.Emptied.Region, pair.Neighbor.Route, "it is empty and will be merged")
-		}, pair.Emptied.Route.RegionId, pair.Neighbor.Route.RegionId)
+		}, false, pair.Emptied.Route.RegionId, pair.Neighbor.Route.RegionId)
 	}
 	return stepsByServer
 }
 
 // executeSteps executes moveStreamCount steps of one server at a time. It starts no more
 // after a failure, or once the balancer is paused.
-func (b *balancer) executeSteps(steps []balanceStep) {
+func (b *balancer) executeSteps(steps []balanceStep, passRequests chan struct{}) {
 	var hasFailed atomic.Bool
 	_, _ = syncutil.CallEach(steps, moveStreamCount, func(step balanceStep) (_ struct{}, err error) {
 		if !hasFailed.Load() && b.termCtx.Err() == nil && !queryCluster(b.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
@@ -140,12 +142,15 @@ func (b *balancer) executeSteps(steps []balanceStep) {
 		for _, regionID := range step.regionIDs {
 			b.pendingSteps.Delete(regionID)
 		}
+		if step.startsPass {
+			syncutil.SendSignal(passRequests)
+		}
 		return struct{}{}, nil
 	})
 }
 
-// executePlannedSplit signals measuredSplits when the load of each part of a split by load is known.
-func (b *balancer) executePlannedSplit(split planning.Split, measuredSplits chan struct{}) error {
+// executePlannedSplit also measures the load of each part of a split by load.
+func (b *balancer) executePlannedSplit(split planning.Split) error {
 	route, reason := split.Region.Route, "it is large"
 	if split.ByLoad {
 		reason = "it is hot"
@@ -174,6 +179,5 @@ func (b *balancer) executePlannedSplit(split planning.Split, measuredSplits chan
 	_, _ = b.sampler.fetchSample(b.termCtx, route.Incarnation)
 	clock.Sleep(b.termCtx, minFirstLoadWindow)
 	_, _ = b.sampler.fetchSample(b.termCtx, route.Incarnation)
-	syncutil.SendSignal(measuredSplits)
 	return nil
 }

@@ -82,6 +82,8 @@ type Balancer struct {
 	// hotTimes and reliefTimes hold, by server id, when it was last hot and when it last gave up load.
 	hotTimes, reliefTimes map[uint64]time.Time
 	capacities            map[uint64]measuredCapacity
+	// splitLoads holds the load of each server that has split a region to give its parts away.
+	splitLoads map[uint64]serverLoad
 	// unevenTableIDs has allTablesID for the total counts.
 	unevenTableIDs, spreadingServerIDs map[uint64]bool
 	passCount                          int
@@ -95,7 +97,9 @@ type balanceServer struct {
 	owned, held []*Region
 	serverLoad
 	// successors is nil until getSuccessors.
-	successors  *successorShares
+	successors *successorShares
+	// hasNewParts is set while the parts of a split are too fresh for the moves that can wait.
+	hasNewParts bool
 	moveCount   int
 	copiedBytes uint64
 }
@@ -131,6 +135,7 @@ func (m *Balancer) PlanPass(planner *Planner, input BalanceInput) BalancePlan {
 	}
 	if m.hotTimes == nil {
 		m.hotTimes, m.reliefTimes, m.capacities, m.spreadingServerIDs = map[uint64]time.Time{}, map[uint64]time.Time{}, map[uint64]measuredCapacity{}, map[uint64]bool{}
+		m.splitLoads = map[uint64]serverLoad{}
 	}
 	m.passCount++
 	b := &balancePass{
@@ -160,7 +165,7 @@ func (b *balancePass) indexRegions() {
 	b.meanUtilization = disks.getUtilization(0)
 	for _, region := range b.Regions {
 		if owner := b.serversByID[region.OwnerID]; owner != nil {
-			owner.owned = append(owner.owned, region)
+			owner.owned, owner.hasNewParts = append(owner.owned, region), owner.hasNewParts || region.IsFresh && !region.IsPinned
 		}
 		for _, serverID := range region.Manifest.ReplicaServerIds {
 			if holder := b.serversByID[serverID]; holder != nil && serverID != region.OwnerID {
@@ -197,6 +202,9 @@ func (b *balancePass) planSizeSplits() {
 }
 
 func (b *balancePass) addSplit(split Split) {
+	if split.ByLoad {
+		b.splitLoads[split.Region.OwnerID] = b.serversByID[split.Region.OwnerID].serverLoad
+	}
 	b.Splits, b.IsPlanned[split.Region] = append(b.Splits, split), true
 }
 

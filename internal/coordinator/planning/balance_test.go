@@ -51,6 +51,22 @@ func TestHotRangeInABusyClusterIsRelieved(t *testing.T) {
 	})
 }
 
+func TestPartsMoveAlthoughTheSplitInterruptsTheSaturation(t *testing.T) {
+	runSeeds(t, []int{4}, func(t *testing.T, s *simulation) {
+		s.addTable(1, 64, 0.75*s.getCapacity(), 0)[0].offeredRate += 0.68 * serverCapacity
+		for range 5 {
+			if s.runPass(); s.splitCount > 0 {
+				break
+			}
+		}
+		s.utilizations = map[uint64][2]float64{}
+		plan := s.runPass()
+		require.NotEmpty(t, plan.Moves)
+		require.Greater(t, plan.Moves[0].Region.Route.RegionId, uint64(64))
+		require.Equal(t, "its owner is hot", plan.Moves[0].Reason)
+	})
+}
+
 func TestClusterAtItsCapacitySplitsNoOrdinaryRegion(t *testing.T) {
 	runSeeds(t, []int{4, 12}, func(t *testing.T, s *simulation) {
 		regions := s.addTable(1, 16*len(s.servers), 0.93*s.getCapacity(), 0)

@@ -12,6 +12,8 @@ const (
 	countTolerance = 0.15
 	// Files are copied only between servers whose counts differ by more than this fraction of the mean.
 	copyTolerance = 0.05
+	// maxComparedCount bounds the regions of one server among which a move that copies files is chosen.
+	maxComparedCount = 48
 	// allTablesID stands for the regions of all tables.
 	allTablesID = math.MaxUint64
 )
@@ -51,7 +53,7 @@ func (b *balancePass) planCountMoves() {
 	if len(receivers) == 0 {
 		return
 	}
-	hasPendingSteps := slices.ContainsFunc(b.servers, func(server *balanceServer) bool { return server.PendingStepCount > 0 })
+	hasPendingSteps := slices.ContainsFunc(b.servers, func(server *balanceServer) bool { return server.PendingStepCount > 0 || server.hasNewParts })
 	wasUneven, hasUnevenTotals := b.unevenTableIDs, b.isUneven(b.tableCounts[allTablesID], receivers)
 	b.unevenTableIDs = map[uint64]bool{}
 	for _, tableID := range slices.Sorted(maps.Keys(b.tableCounts)) {
@@ -121,14 +123,14 @@ func (c *regionCounts) hasRegion(region *Region) bool {
 
 func (b *balancePass) hasExcessRegion(table *regionCounts, source, target *balanceServer) bool {
 	count := table.counts[source.index]
-	return float64(count) > table.mean && count > table.counts[target.index]+1 && source.isAvailable(maxCountMovesPerServer)
+	return float64(count) > table.mean && count > table.counts[target.index]+1 && source.isAvailable(maxCountMovesPerServer) && !source.hasNewParts
 }
 
 // selectCountMove returns the region of the fullest source that needs the fewest copies,
 // and of those the one that best evens out the request rates, or nil.
 func (b *balancePass) selectCountMove(table *regionCounts, target *balanceServer, regions []*Region, compareCounts func(left, right *balanceServer) int) (best *Region) {
 	var bestSource *balanceServer
-	var bestKeptCount int
+	var bestKeptCount, comparedCount int
 	var bestError float64
 	room, copysets := b.getRoom(target, evennessLimit), b.getSuccessors(target).copysets
 	for _, region := range regions {
@@ -148,6 +150,9 @@ func (b *balancePass) selectCountMove(table *regionCounts, target *balanceServer
 			return best == nil || cmp.Or(compareCounts(bestSource, source), cmp.Compare(bestKeptCount, keptCount), cmp.Compare(rateError, bestError)) < 0
 		}
 		if currentIDs := region.Manifest.ReplicaServerIds; !slices.Contains(currentIDs, target.Id) {
+			if comparedCount++; comparedCount > maxComparedCount {
+				break
+			}
 			// The closest copyset is a cheap upper bound.
 			if keptCount = countCommon(selectClosest(copysets, currentIDs), currentIDs); isBetter() {
 				keptCount = countCommon(b.selectReplicaSet(target, region), currentIDs)

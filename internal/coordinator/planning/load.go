@@ -103,8 +103,12 @@ func (b *balancePass) measureLoads() {
 			sustainedRate > getSaturatedFactor(server.Saturation)*peakMean && !b.isSaturationOutdated(server)
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
+		// A split disturbs the load, and has been useless unless its parts move.
+		if atSplit, hasSplit := b.splitLoads[server.Id]; hasSplit && len(server.owned) > 0 {
+			server.isHot, server.isSaturated = true, atSplit.isSaturated
+		}
 		if server.isSaturated {
-			b.capacities[server.Id] = measuredCapacity{server.rate, b.Time}
+			b.capacities[server.Id] = measuredCapacity{max(server.rate, b.splitLoads[server.Id].rate/demandFactor), b.Time}
 			server.scale, server.rate = demandFactor, demandFactor*server.rate
 		} else if capacity := b.capacities[server.Id]; b.Time.Sub(capacity.time) > capacityMemory || sustainedRate > hotRateFactor*capacity.rate {
 			delete(b.capacities, server.Id)

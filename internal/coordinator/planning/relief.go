@@ -35,6 +35,10 @@ func (b *balancePass) planRelief() {
 	sources := slices.DeleteFunc(slices.Clone(b.servers), func(server *balanceServer) bool { return !server.isHot })
 	slices.SortStableFunc(sources, func(left, right *balanceServer) int { return cmp.Compare(right.rate, left.rate) })
 	for _, source := range sources {
+		if _, hasSplit := b.splitLoads[source.Id]; hasSplit && source.PendingStepCount > 0 {
+			continue
+		}
+		delete(b.splitLoads, source.Id)
 		slices.SortStableFunc(source.owned, func(left, right *Region) int { return cmp.Compare(right.RequestRate, left.RequestRate) })
 		moveCount := len(b.Moves)
 		if busiest := source.owned[0]; needsIsolation(source, busiest) {
