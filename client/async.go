@@ -90,7 +90,7 @@ func (a *asyncCall) startRequest(validationErr error) {
 		return
 	}
 	destination, _ := a.table.client.router.cache.Load().findRoute(a.table.name, a.target)
-	if destination.server.connection == nil || a.ctx.Err() != nil || a.needsTurn(&destination) {
+	if destination.server.connection == nil || a.ctx.Err() != nil {
 		go a.retryRequest(nil)
 		return
 	}

@@ -32,7 +32,8 @@ var (
 	// are full. Deletions are still accepted, unless the disks' reserve is exhausted. The error of
 	// a write that is already in the log at that time also matches [ErrOutcomeUnknown].
 	ErrNoSpace = fmt.Errorf("no disk space: %w", ErrUnavailable)
-	// ErrOverloaded marks an operation that a server kept refusing for load.
+	// ErrOverloaded marks an operation that a server kept refusing for load, or that a sustained
+	// overload left no time to run. The latter fails before its deadline.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrOutcomeUnknown marks a write that may have applied, or may still apply.
 	// A write with any other error did not apply.
