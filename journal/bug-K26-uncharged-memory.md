@@ -12,7 +12,7 @@ Status: open. 4,000 clients now just fit a budget of 128 MiB; 4,800 take 185 MiB
 
 **Attempts.** Charging the connections alone raised the peak to 277 MiB, because more pages then read files at once. Without the pooled buffer it was 175 MiB.
 
-**Remains.** The cache has no more to give. 8,192 connections, which every budget permits, take 96 MiB by themselves. A fix needs a lower limit, or connections without a goroutine each.
+**Remains.** The cache has no more to give. 8,192 connections, which every budget permits, take 96 MiB by themselves. A fix needs a lower limit, or connections without a goroutine each. Short scans of [B106](bug-B106-reads-of-many-files-exceed-memory.md)'s rows by 512 clients peak at 207 MiB, although the live heap is 73 MB after 5 s; the cause of that peak is not known.
 
 **Tests.** `TestConnectionsAreChargedUntilTheyEnd`, `TestPageThatBypassesTheLimiterNeedsASlot`. `TestScansOfThousandsOfClientsStayWithinTheMemoryLimit`, with 4,800 clients, is expected to fail.
 

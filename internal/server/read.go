@@ -16,7 +16,7 @@ import (
 const (
 	// maxInlineRows is the most rows that a read returns on its connection.
 	maxInlineRows = 32
-	// inlineMemoryBytes is the memory that a read may use on its connection, uncharged.
+	// inlineMemoryBytes is the memory that a write may use on its connection, uncharged.
 	inlineMemoryBytes = admission.MaxSmallBytes
 )
 
@@ -48,8 +48,9 @@ type readMethod func(r *reader, reply, payload []byte) ([]byte, error)
 // that would block, or needs much memory, starts again from the queue.
 func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 	r := readerPool.Get().(*reader)
-	r.server, r.from, r.memory = s, s.newCaller(call), admission.NewAllowance(inlineMemoryBytes)
+	r.server, r.from, r.memory = s, s.newCaller(call), s.config.Budget.Work.NewInlineAllowance()
 	reply, err := method(r, call.GetReplyBuffer(), call.Payload)
+	r.memory.ReleaseInlineAllowance()
 	readerPool.Put(r)
 	switch {
 	case err == nil:

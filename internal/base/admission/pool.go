@@ -13,7 +13,7 @@ const (
 	MaxSmallBytes  = 256 << 10
 	maxMediumBytes = 8 << 20
 	classCount     = 3
-	reserveCount   = 5 + classCount
+	reserveCount   = 6 + classCount
 	// bytesPerWaiter of a class's capacity permit one waiter.
 	bytesPerWaiter = 64 << 10
 	// bytesPerConnection of a budget permit one connection.
@@ -33,6 +33,8 @@ const (
 	SlowUploadReserve
 	// CompleteUploadReserve is for slow uploads that have arrived, while others occupy their size class.
 	CompleteUploadReserve
+	// inlineReserve is for NewInlineAllowance.
+	inlineReserve
 	// firstStalledReserve is followed by one reserve for each further size class; see WriteReservation.
 	firstStalledReserve
 )
@@ -75,6 +77,7 @@ func (p *Process) NewBudget(capacityBytes int64) *Budget {
 		}
 		*pool.getReserve(ReadReserve) = sizeClass{process: p, capacityBytes: classBytes / 4, budgetedBytes: classBytes / 4}
 		*pool.getReserve(CallReserve) = sizeClass{process: p, capacityBytes: classBytes / 4, budgetedBytes: classBytes / 4}
+		*pool.getReserve(inlineReserve) = sizeClass{process: p, capacityBytes: classBytes, budgetedBytes: classBytes}
 		*pool.getReserve(SlowReplyReserve) = sizeClass{process: p, capacityBytes: 2 * classBytes} // The block cache gives that up.
 		*pool.getReserve(SlowUploadReserve) = sizeClass{process: p, capacityBytes: classBytes}
 		*pool.getReserve(CompleteUploadReserve) = sizeClass{process: p, capacityBytes: classBytes}

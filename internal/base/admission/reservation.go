@@ -21,6 +21,8 @@ type Reservation struct {
 	// the size for the next attempt.
 	chargedBytes int
 	isFixed      bool
+	// extension is nil, or the class that permits an allowance to grow to MaxSmallBytes.
+	extension *sizeClass
 	// hasBegun is set once the reservation has held more than freeBytes.
 	hasBegun bool
 	ctx      context.Context // set during Run
@@ -33,6 +35,20 @@ func (p *Pool) NewReservation() Reservation { return Reservation{pool: p} }
 // limitBytes. It is for work that neither blocks nor keeps its memory.
 func NewAllowance(limitBytes int) Reservation {
 	return Reservation{heldBytes: limitBytes, isFixed: true}
+}
+
+// NewInlineAllowance is NewAllowance(MaxSmallBytes) for work of which every connection may run one at once. A reserve
+// limits how many exceed twice freeBytes. The caller must call ReleaseInlineAllowance.
+func (p *Pool) NewInlineAllowance() Reservation {
+	return Reservation{heldBytes: 2 * freeBytes, isFixed: true, extension: p.getReserve(inlineReserve)}
+}
+
+// ReleaseInlineAllowance ends a result of NewInlineAllowance.
+func (r *Reservation) ReleaseInlineAllowance() {
+	if r.heldBytes == MaxSmallBytes {
+		r.extension.addBytes(-MaxSmallBytes)
+	}
+	*r = Reservation{}
 }
 
 // GetSize returns the bytes that the reservation holds.
@@ -182,6 +198,10 @@ func (r *Reservation) Charge(byteCount int) error {
 }
 
 func (r *Reservation) growToCharged(lastChargeBytes int) error {
+	if r.extension != nil && r.chargedBytes <= MaxSmallBytes && r.extension.tryGrow(0, MaxSmallBytes) {
+		r.heldBytes = MaxSmallBytes
+		return nil
+	}
 	if r.isFixed || !r.TryResize(r.chargedBytes+max(r.chargedBytes/8, freeBytes)) {
 		r.chargedBytes = 2*r.chargedBytes - lastChargeBytes + freeBytes
 		return ErrExhausted

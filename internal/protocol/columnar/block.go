@@ -94,6 +94,15 @@ func (b *Block) Reset(data []byte) error {
 	return err
 }
 
+// Release leaves b without rows, and without references to its encoding.
+func (b *Block) Release() {
+	for index := range b.Columns {
+		b.Columns[index].Column = row.Column{}
+	}
+	b.Columns = b.Columns[:0]
+	b.data, b.sharedPrefix, b.layout, b.count, b.runCount = nil, nil, nil, 0, 0
+}
+
 // GetEncoding returns the bytes given to Reset.
 func (b *Block) GetEncoding() []byte { return b.data }
 

@@ -52,6 +52,13 @@ func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
 	}
 	r.lastKey = current.block.AppendKey(r.lastKey[:0], index-m.step)
 	m.key = r.lastKey
+	if r.seekingReducer != nil { // The next block would be loaded only to be left.
+		if boundary, _ := r.seekingReducer.GetSeekKey(); len(boundary) > 0 && !m.hasReached(m.key, boundary) {
+			m.hasSkipped = true
+			page.ExtendPage(page.GetBuffer(), 0, seekBytes)
+			return m.skipWinner(boundary)
+		}
+	}
 	return m.advanceInBlock((index - current.index) * m.step)
 }
 

@@ -84,6 +84,7 @@ type groupIterator struct {
 
 func (i *groupIterator) Seek(key []byte) (*row.Delta, error) {
 	i.merger.closeSources()
+	i.merger.unchargeSources(i.request.Memory)
 	if i.request.Reverse {
 		i.request.Keys.End = key
 	} else {

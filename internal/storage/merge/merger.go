@@ -48,6 +48,10 @@ type merger struct {
 	boundary        []byte
 	// hasSkipped is set once skipKeys has moved a cursor, which then must not return to the start of the request.
 	hasSkipped bool
+	// pageFraction is how full the page of a Reader is.
+	pageFraction float64
+	// chargedBytes is the memory of the open sources.
+	chargedBytes int
 
 	// deltas are those of the current row: none if a range tombstone hides it.
 	deltas []row.Delta

@@ -7,11 +7,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
-	// A long scan that has opened backlogSourceCount sources probably needs them all.
+	// unchargedSourceCount sources are usual for a read, and the margin of the memory budget covers their buffers.
+	unchargedSourceCount = 4
+	// A scan is charged for each open source beyond unchargedSourceCount: a short one for two blocks, stored and
+	// decoded, and a long one for the blocks that it reads ahead and for vectors.
+	shortScanSourceBytes, longScanSourceBytes = 32 << 10, 64 << 10
+	// A long scan that has opened backlogSourceCount sources knows how many it needs for a page.
 	backlogSourceCount = 8
 	// maxConcurrentSeekCount bounds the disk reads that one scan has in progress.
 	maxConcurrentSeekCount = 16
@@ -45,7 +51,9 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 		m.assignRoles(m.timeRange)
 	}
 	near, _ := m.orderBoundaries(request.Keys)
+	request.TotalRowCount, request.HoldsManyBlocks, m.pageFraction = 0, request.MayBlock && len(m.cursors) > unchargedSourceCount, 0
 	for index := range m.cursors {
+		request.TotalRowCount += m.cursors[index].properties.RowCount
 		// A bound that precedes the request's keys says nothing.
 		switch current := &m.cursors[index]; {
 		case len(current.key) > 0 && (len(near) == 0 || m.hasReached(current.key, near)):
@@ -131,10 +139,18 @@ func (m *merger) closeSources() {
 	m.cursors = m.cursors[:0]
 }
 
+// unchargeSources must not follow a refused charge: the next attempt reserves what has been charged.
+func (m *merger) unchargeSources(memory *admission.Reservation) {
+	memory.Uncharge(m.chargedBytes)
+	m.chargedBytes = 0
+}
+
 // isBacklogScan reports whether the merge opens all its sources at once. One by one,
-// a page over dozens of uncached files would mostly wait for their first blocks.
+// a page over dozens of uncached files would mostly wait for their first blocks. If each
+// fills much of the page, as the file of a time window does, the page will not reach the others.
 func (m *merger) isBacklogScan() bool {
-	return m.request.Access == AccessScan && m.request.MayBlock && m.stats.SourceCount >= backlogSourceCount
+	return m.request.Access == AccessScan && m.request.MayBlock && m.stats.SourceCount >= backlogSourceCount &&
+		m.pageFraction*float64(len(m.cursors)) <= float64(m.stats.SourceCount)
 }
 
 // openIterator does nothing if current is open.
@@ -144,6 +160,9 @@ func (m *merger) openIterator(current *cursor) error {
 	}
 	if current.sourceIndex == len(m.sources) {
 		return errTailReached
+	}
+	if err := m.chargeSource(); err != nil {
+		return err
 	}
 	current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
 	current.batchIterator, _ = current.iterator.(BatchIterator)
@@ -157,6 +176,21 @@ func (m *merger) openIterator(current *cursor) error {
 	}
 	m.stats.SourceCount++
 	return nil
+}
+
+func (m *merger) chargeSource() error {
+	if m.stats.SourceCount < unchargedSourceCount || !m.request.MayBlock {
+		return nil
+	}
+	byteCount := longScanSourceBytes
+	if m.request.Access == AccessPoint {
+		byteCount = shortScanSourceBytes
+	}
+	err := m.request.Memory.Charge(byteCount)
+	if err == nil {
+		m.chargedBytes += byteCount
+	}
+	return err
 }
 
 // openRemainingCursors opens every cursor that is at its bound.

@@ -67,12 +67,13 @@ type Stats struct {
 // unchanged.
 type Reader struct {
 	// Stats describes the last read.
-	Stats    Stats
-	request  Request
-	combiner Combiner
-	merger   merger
-	copier   rowCopier
-	deltas   []row.Delta
+	Stats               Stats
+	request             Request
+	combiner            Combiner
+	merger              merger
+	copier              rowCopier
+	deltas              []row.Delta
+	hasCombinedLargeRow bool
 
 	// unselectedCount is the work of a scan that yielded no row, besides the skipped entries.
 	unselectedCount int
@@ -174,6 +175,9 @@ func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 		r.finishRowCharge()
 		return nil, nil
 	}
+	if len(deltas) > unchargedSourceCount && sumDeltaBytes(deltas) > maxKeptBytes {
+		r.hasCombinedLargeRow = true
+	}
 	key, keysOnly, maxBytes := deltas[0].Key, r.combiner.selection.KeysOnly, fragmentBytes
 	if keysOnly {
 		maxBytes = 1 // One cell shows that the row exists.
@@ -215,8 +219,17 @@ func sumDeltaBytes(deltas []row.Delta) (byteCount int) {
 	return byteCount
 }
 
-// ReleaseLargeBuffers frees what a wide row has left, before the Reader is idle.
-func (r *Reader) ReleaseLargeBuffers() { r.combiner.ReleaseLargeBuffers() }
+// ReleaseLargeBuffers frees what a wide row, or one in many files, has left, before the Reader is idle.
+func (r *Reader) ReleaseLargeBuffers() {
+	r.combiner.ReleaseLargeBuffers()
+	// The deltas and the combiner's readers would keep buffers and segments of the block cache alive.
+	if r.request.returnLargeBuffers() || r.hasCombinedLargeRow {
+		r.combiner, r.copier, r.deltas, r.merger.deltas, r.hasCombinedLargeRow = Combiner{}, rowCopier{}, nil, nil, false
+	}
+}
+
+// maxKeptBytes bounds the rows of earlier reads that an idle Reader references.
+const maxKeptBytes = 32 << 10
 
 // ErrOverdueCell is described at Query.OverdueTime.
 var ErrOverdueCell = errors.New("a selected cell has passed its TTL")

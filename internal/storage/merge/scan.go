@@ -54,8 +54,8 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 		r.request.Access = AccessScan
 	}
 
-	merger := &r.merger
-	merger.scanRules = r.selectScanRules(page)
+	merger, endRowCount := &r.merger, page.GetRowCount()+limits.RowCount
+	merger.scanRules, merger.chargedBytes = r.selectScanRules(page), 0
 	defer merger.closeSources()
 	err = errTailReached
 	if query.TailCount > 0 && r.request.Access == AccessPoint && merger.timeRange.IsUnbounded() {
@@ -69,6 +69,7 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	if err != nil && !endsBeforeRow {
 		return nil, false, err
 	}
+	merger.unchargeSources(query.Memory)
 	if query.Outcomes != nil {
 		for index := range merger.cursors {
 			if current := &merger.cursors[index]; current.iterator != nil {
@@ -79,6 +80,7 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	if !endsBeforeRow && merger.isAtEnd() {
 		return nil, true, nil
 	}
+	r.request.ExpectsNextPage = page.GetRowCount() < endRowCount
 	if reverse != endsBeforeRow {
 		r.resumeKey = append(r.resumeKey[:0], merger.key...)
 	} else {
@@ -138,6 +140,9 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		if max(previousSize-startSize, maxLoadedBytes) >= minShortenedPageBytes &&
 			!r.request.Memory.TryReserveAhead(max(2*pageCopyCount*maxStepBytes, (1+RowCopyCount)*maxLoadedBytes)) {
 			return nil
+		}
+		if merger.winner.isAtBound {
+			merger.pageFraction = max(float64(previousSize-startSize)/float64(limits.Bytes), 1-float64(endRowCount-page.GetRowCount())/float64(limits.RowCount))
 		}
 		hasRow, err := merger.startRow()
 		switch winner := merger.winner; {

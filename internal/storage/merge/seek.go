@@ -8,7 +8,7 @@ import (
 // SeekingReducer is a row.Reducer that needs only some keys of its scan, such as one day of each meter.
 // It must ignore the other rows that it gets, whose cells may be outdated if their suffix is not needed.
 type SeekingReducer interface {
-	// GetSeekKey follows one or more rows. isFull ends the page. Otherwise, unless key is empty, no row
+	// GetSeekKey follows one or more rows, and may be called again. isFull ends the page. Otherwise, unless key is empty, no row
 	// below key is needed or, in reverse, none at or above it. key must stay valid until the next row.
 	GetSeekKey() (key []byte, isFull bool)
 	// GetSuffixRange is called once for a page. Unless its Format is columnar.NoSuffix, every needed key

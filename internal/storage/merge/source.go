@@ -2,6 +2,7 @@ package merge
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
@@ -47,6 +48,12 @@ type Request struct {
 	Suffixes columnar.SuffixRange
 	// Limits are set for a scan, which reads about that much of its sources together.
 	Limits Limits
+	// TotalRowCount is the sum of the RowCount of the scan's sources.
+	TotalRowCount uint64
+	// HoldsManyBlocks is set if the scan may wait for I/O while it has a block of each of many sources.
+	HoldsManyBlocks bool
+	// ExpectsNextPage is set, before the iterators are closed, if the scan will continue where they are.
+	ExpectsNextPage bool
 	// Selection is never nil. A source may omit cells that it does not select.
 	Selection *row.Selection
 	MayBlock  bool
@@ -75,10 +82,29 @@ func (r *Request) ChargeForRow(byteCount int) error {
 // LendBuffer returns memory for the result of a Get. The next SetKey reclaims it.
 func (r *Request) LendBuffer() *[]byte {
 	if r.lentCount == len(r.buffers) {
-		r.buffers = append(r.buffers, new([]byte))
+		r.buffers = append(r.buffers, lentBufferPool.Get().(*[]byte))
 	}
 	r.lentCount++
 	return r.buffers[r.lentCount-1]
+}
+
+var lentBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// returnLargeBuffers gives up the buffers if they exceed maxKeptBytes, and reports whether it has.
+func (r *Request) returnLargeBuffers() bool {
+	byteCount := 0
+	for _, buffer := range r.buffers {
+		byteCount += cap(*buffer)
+	}
+	if byteCount <= maxKeptBytes {
+		return false
+	}
+	for _, buffer := range r.buffers {
+		lentBufferPool.Put(buffer)
+	}
+	clear(r.buffers)
+	r.buffers, r.lentCount = r.buffers[:0], 0
+	return true
 }
 
 // GetIndexAccess returns the Access for the index and the filter of a Get.
@@ -133,12 +159,14 @@ type ScanProperties struct {
 	Bound []byte
 	// HasNoRows is set if the source has no delta in Request.Keys.
 	HasNoRows bool
+	// RowCount is zero if it is unknown.
+	RowCount uint64
 	// Timestamps arrives unbounded.
 	Timestamps TimestampBounds
 }
 
 func (p *ScanProperties) resetProperties() {
-	p.RangeTombstones, p.Bound, p.HasNoRows, p.Timestamps = nil, p.Bound[:0], false, allTimestamps
+	p.RangeTombstones, p.Bound, p.HasNoRows, p.RowCount, p.Timestamps = nil, p.Bound[:0], false, 0, allTimestamps
 }
 
 // Iterator yields one delta per key in one direction, and nil at the end. It

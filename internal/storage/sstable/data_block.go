@@ -20,6 +20,8 @@ type dataBlock struct {
 	isColumnar bool
 	rows       block
 	columns    columnar.Block
+	// stored and payload hold a block that is not read in the cache.
+	stored, payload []byte
 }
 
 func (b *dataBlock) getCount() int {
@@ -27,6 +29,15 @@ func (b *dataBlock) getCount() int {
 		return b.columns.GetCount()
 	}
 	return b.rows.count
+}
+
+// LendBuffer returns memory that is valid until the view's next block.
+func (b *dataBlock) LendBuffer() *[]byte { return &b.payload }
+
+// releaseBlock drops the references to the cache. A view that is kept would keep a whole evicted segment alive.
+func (b *dataBlock) releaseBlock() {
+	b.rows = block{}
+	b.columns.Release()
 }
 
 // findLowerBound returns the position of the first row at or above key, or the count.
@@ -50,14 +61,17 @@ func (b *dataBlock) findKey(request *merge.Request) int {
 	return -1
 }
 
-// decodeDelta sets delta to the row at position, which is valid until the next SetKey of request.
+// decodeDelta sets delta to the row at position, which is valid until the next SetKey of request. It is a
+// copy, so a get holds only its row of each file.
 func (b *dataBlock) decodeDelta(position int, request *merge.Request, delta *row.Delta) {
+	buffer := request.LendBuffer()
 	if b.isColumnar {
-		buffer := request.LendBuffer()
 		*buffer = b.columns.DecodeDelta((*buffer)[:0], position, delta)
-	} else {
-		b.rows.DecodeDelta(position, delta)
+		return
 	}
+	b.rows.DecodeDelta(position, delta)
+	*buffer = delta.Append((*buffer)[:0])
+	_, _ = delta.Decode(*buffer) // Append has written it.
 }
 
 // storedKeyBit distinguishes the cache key of a stored block from that of its payload.
@@ -70,8 +84,10 @@ func (r *Reader) getStoredKey(location handle) blockcache.Key {
 // A bufferLender provides the memory for a row block's payload.
 type bufferLender interface{ LendBuffer() *[]byte }
 
-// findCachedBlock points view at a block of blocks, if that is cached.
-func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location handle, access merge.Access, lender bufferLender) (isCached bool, err error) {
+// findCachedBlock points view at a block of blocks, if that is cached. With request.HoldsManyBlocks it
+// is a copy, because each would keep its segment alive. A long scan copies no row block: the scan limiter bounds those.
+func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location handle, request *merge.Request, lender bufferLender) (isCached bool, err error) {
+	access := request.Access
 	if access == merge.AccessBulk {
 		return false, nil
 	}
@@ -79,6 +95,11 @@ func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location ha
 	if !blocks.isColumnar() {
 		r.cache.Prefetch(r.getStoredKey(location))
 		if payload := r.cache.Probe(key, getPriority(access)); payload != nil {
+			if request.HoldsManyBlocks && access == merge.AccessPoint {
+				buffer := lender.LendBuffer()
+				*buffer = append((*buffer)[:0], payload...)
+				payload = *buffer
+			}
 			view.isColumnar = false
 			view.rows.resetPayload(payload)
 			return true, nil
@@ -90,6 +111,10 @@ func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location ha
 	}
 	// One row has a few bytes in each vector, and their offsets are known only after the header is parsed.
 	prefetch.GetSliceSpan(stored).Load()
+	if request.HoldsManyBlocks && stored[len(stored)-trailerBytes] == codecColumnar {
+		view.stored = append(view.stored[:0], stored...)
+		stored = view.stored
+	}
 	err = r.openStoredBlock(view, stored, location, lender)
 	if err == nil && !view.isColumnar && r.cache.AdmitBlock(key, blockcache.Derived) {
 		r.cache.Put(key, view.rows.Payload, blockcache.Derived)
@@ -126,19 +151,18 @@ func (r *Reader) openMissedBlock(view *dataBlock, stored []byte, location handle
 	return r.openStoredBlock(view, stored, location, lender)
 }
 
-// loadDataBlock points view at the block of blocks at position, until the next SetKey of request.
+// loadDataBlock points view at the block of blocks at position.
 func (r *Reader) loadDataBlock(view *dataBlock, blocks *partition, position int, request *merge.Request) error {
 	location := blocks.getHandle(position)
-	isCached, err := r.findCachedBlock(view, blocks, location, request.Access, request)
+	isCached, err := r.findCachedBlock(view, blocks, location, request, view)
 	if isCached {
 		return err
 	}
-	buffer := request.LendBuffer()
-	*buffer, err = r.readStoredBlock(*buffer, location, request.MayBlock)
+	view.stored, err = r.readStoredBlock(view.stored, location, request.MayBlock)
 	if err != nil {
 		return err
 	}
-	return r.openMissedBlock(view, *buffer, location, request.Access, request)
+	return r.openMissedBlock(view, view.stored, location, request.Access, view)
 }
 
 // Preload caches the data blocks within the bounds as stored. It calls acquireBytes before each read.

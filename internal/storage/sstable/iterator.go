@@ -89,23 +89,29 @@ func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
 }
 
 func (i *iterator) Close() {
-	if i.request.Access == merge.AccessScan && i.loadedCount <= maxSparseBlockCount {
-		i.cacheNextBlocks()
+	switch {
+	case i.request.Access != merge.AccessScan:
+	case i.request.ExpectsNextPage:
+		i.cacheNextBlocks(len(i.locations))
+	case i.loadedCount <= maxSparseBlockCount:
+		i.cacheNextBlocks(keptBlockCount)
 	}
 	i.loadedCount = 0
 	for _, payload := range i.borrowed {
 		payloadPool.Put(payload)
 	}
 	clear(i.borrowed)
+	i.block.releaseBlock()
+	i.batch, i.delta, i.partition = merge.Batch{}, row.Delta{}, partition{}
 	i.reader, i.request, i.file, i.borrowed = nil, nil, nil, i.borrowed[:0]
 	iteratorPool.Put(i)
 }
 
-// cacheNextBlocks admits the current block and some that were read ahead. Each page of a
-// scan has new iterators, and would otherwise read them again from every sparse file.
-func (i *iterator) cacheNextBlocks() {
+// cacheNextBlocks admits the current block and those that were read ahead, up to maxCount. Each
+// page of a scan has new iterators, and would otherwise read them again from every file.
+func (i *iterator) cacheNextBlocks(maxCount int) {
 	start := slices.Index(i.locations, i.location)
-	for count := 0; start >= 0 && count < keptBlockCount && uint(start+count*i.step) < uint(len(i.locations)); count++ {
+	for count := 0; start >= 0 && count < maxCount && uint(start+count*i.step) < uint(len(i.locations)); count++ {
 		location := i.locations[start+count*i.step]
 		i.reader.cache.Put(i.reader.getStoredKey(location), i.getStoredBlock(location), blockcache.Low)
 	}
@@ -140,8 +146,9 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if err := i.loadPartition(); err != nil {
 		return nil, err
 	}
-	if reverse {
-		i.blockPosition = i.partition.findBlockBelow(key)
+	rowIndex := -1
+	if i.partition.hasRuns() {
+		i.blockPosition, rowIndex, _ = i.partition.searchRuns(key, reverse)
 	} else {
 		i.blockPosition = i.partition.findBlock(key)
 	}
@@ -153,7 +160,9 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
-	i.position = i.block.findLowerBound(key)
+	if i.position = min(rowIndex, i.block.getCount()); rowIndex < 0 {
+		i.position = i.block.findLowerBound(key)
+	}
 	if reverse {
 		i.position--
 	}
@@ -352,10 +361,14 @@ func (i *iterator) loadPartition() error {
 }
 
 func (i *iterator) loadBlock() error {
-	location := i.partition.getHandle(i.blockPosition)
-	isCached, err := i.reader.findCachedBlock(&i.block, &i.partition, location, i.request.Access, i)
+	location, borrowedCount := i.partition.getHandle(i.blockPosition), len(i.borrowed)
+	isCached, err := i.reader.findCachedBlock(&i.block, &i.partition, location, i.request, i)
 	if !isCached {
 		err = i.readMissedBlock(location)
+	}
+	// The merge charges a scan that may block for each source, and this a short one for the blocks that it decodes.
+	if err == nil && i.request.Access == merge.AccessPoint && !i.request.MayBlock && len(i.borrowed) > borrowedCount {
+		err = i.request.Memory.Charge(len(i.block.rows.Payload))
 	}
 	if err != nil {
 		return err
@@ -408,7 +421,7 @@ func (i *iterator) LendBuffer() *[]byte {
 }
 
 // selectReadAheadCount returns the number of blocks for the next read. A large file
-// probably supplies most of a long scan's page, and reads that at once. Other reads start
+// probably supplies its share of a long scan's page, and reads that at once. Other reads start
 // short, and grow.
 func (i *iterator) selectReadAheadCount() int {
 	if i.request.Access == merge.AccessScan && i.file.RowCount > maxBloomKeyCount && !i.skipsBlocks {
@@ -418,7 +431,8 @@ func (i *iterator) selectReadAheadCount() int {
 			blockDeltaBytes = max(blockDeltaBytes, int(uint64(i.partition.getHandle(i.blockPosition).length)*i.file.DataBytes/i.reader.size))
 		}
 		// An eighth allows for the blocks' headers, and the first and the last block are used in part.
-		pageBlockCount := min(limits.Bytes, limits.RowCount*rowBytes)*9/8/blockDeltaBytes + 2
+		share := float64(i.file.RowCount) / float64(max(i.request.TotalRowCount, i.file.RowCount))
+		pageBlockCount := int(share*float64(min(limits.Bytes, limits.RowCount*rowBytes)))*9/8/blockDeltaBytes + 2
 		if remainingCount := pageBlockCount - i.loadedCount; remainingCount > scanReadAheadCount || remainingCount > 0 && i.partition.isColumnar() {
 			return remainingCount
 		}

@@ -145,30 +145,21 @@ func (p *partition) validateRuns() error {
 	return nil
 }
 
-// searchRuns is findBlock for a partition of runs, and reports whether the block has key.
-func (p *partition) searchRuns(key []byte) (position int, isFound bool) {
-	index, isFound := p.findKeyIndex(key)
-	return p.locateKeyIndex(index), isFound
-}
-
-// findBlockBelow is findBlock, but prefers the block of the last key below key, if the runs tell it.
-// A series often ends with its block, and the search for its newest row would load the next one too.
-func (p *partition) findBlockBelow(key []byte) int {
-	if !p.hasRuns() {
-		return p.findBlock(key)
-	}
-	index, _ := p.findKeyIndex(key)
-	return p.locateKeyIndex(index - 1)
-}
-
-func (p *partition) findKeyIndex(key []byte) (index int, isFound bool) {
+// searchRuns is findBlock for a partition of runs. It also returns the index in that block of the first key at or above key, and
+// whether that is key. With prefersPrevious the block is that of the key before it: a series often ends
+// with its block, and the search for its newest row would load the next one too.
+func (p *partition) searchRuns(key []byte, prefersPrevious bool) (position, rowIndex int, isFound bool) {
 	var keys columnar.Keys
 	_ = keys.Reset(p.runs) // validateRuns has accepted them.
-	return keys.Search(key)
-}
-
-func (p *partition) locateKeyIndex(index int) (position int) {
-	return sort.Search(p.count-1, func(position int) bool { return p.getKeyEnd(position) > index })
+	rowIndex, isFound = keys.Search(key)
+	minEnd := rowIndex + 1
+	if prefersPrevious {
+		minEnd--
+	}
+	if position = sort.Search(p.count-1, func(position int) bool { return p.getKeyEnd(position) >= minEnd }); position > 0 {
+		rowIndex -= p.getKeyEnd(position - 1)
+	}
+	return position, rowIndex, isFound
 }
 
 // decodeSeparator returns a nil rest for malformed input.
@@ -201,7 +192,7 @@ func (p *partition) getHandle(position int) handle {
 // blocks before it is below key, and every key of those after it is above.
 func (p *partition) findBlock(key []byte) int {
 	if p.hasRuns() {
-		position, _ := p.searchRuns(key)
+		position, _, _ := p.searchRuns(key, false)
 		return position
 	}
 	restartIndex := sort.Search(len(p.restarts)/4, func(index int) bool {

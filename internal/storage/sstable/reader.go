@@ -95,7 +95,7 @@ func (r *Reader) MayContain(request *merge.Request) (bool, error) {
 	var blocks partition
 	mayContain, err := r.probeFilter(file, request, &blocks)
 	if mayContain && blocks.hasRuns() {
-		_, mayContain = blocks.searchRuns(request.Key)
+		_, _, mayContain = blocks.searchRuns(request.Key, false)
 	}
 	return mayContain, err
 }
@@ -149,14 +149,10 @@ func (r *Reader) findKeyBlock(file *metadata, request *merge.Request, blocks *pa
 	case !blocks.hasRuns():
 		return blocks.findBlock(request.Key), -1, nil
 	}
-	rowIndex, isFound := blocks.findKeyIndex(request.Key)
-	if !isFound {
-		return -1, -1, nil
+	if position, rowIndex, isFound := blocks.searchRuns(request.Key, false); isFound {
+		return position, rowIndex, nil
 	}
-	if position = blocks.locateKeyIndex(rowIndex); position > 0 {
-		rowIndex -= blocks.getKeyEnd(position - 1)
-	}
-	return position, rowIndex, nil
+	return -1, -1, nil
 }
 
 // findPartition points blocks at the partition for key, unless key is above the last one.
@@ -187,6 +183,7 @@ func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition, position i
 	if err := r.loadDataBlock(view, blocks, blockPosition, request); err != nil {
 		return deltas, err
 	}
+	defer view.releaseBlock()
 	if position < 0 || position >= view.getCount() {
 		position = view.findKey(request)
 	}
@@ -198,6 +195,9 @@ func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition, position i
 	view.decodeDelta(position, request, &deltas[last])
 	if !bytes.Equal(deltas[last].Key, request.Key) {
 		return deltas[:last], r.wrapError(fmt.Errorf("the index has key %.64q where its block has %.64q: %w", request.Key, deltas[last].Key, ErrCorrupt))
+	}
+	if err := request.ChargeForRow(deltas[last].GetSize()); err != nil {
+		return deltas[:last], err
 	}
 	if deltas[last].Flags&row.Indirect != 0 {
 		if request.RefusesWideRow {
@@ -218,6 +218,7 @@ func (r *Reader) GetScanProperties(request *merge.Request, properties *merge.Sca
 		return err
 	}
 	properties.RangeTombstones, properties.Timestamps = file.rangeTombstones, merge.TimestampBounds{Min: file.MinTimestamp, Max: file.MaxTimestamp}
+	properties.RowCount = file.RowCount
 	keys := request.Keys
 	if file.isClipped {
 		keys = keys.Intersect(r.bounds)

@@ -26,7 +26,6 @@ func (r *Reader) SampleRowsBySize(ctx context.Context, strideBytes uint64) (keys
 		if err != nil {
 			return nil, err
 		}
-		request.SetKey(nil) // This reclaims the previous block's memory.
 		if err := r.loadDataBlock(&view, &blocks, position, request); err != nil {
 			return nil, err
 		}

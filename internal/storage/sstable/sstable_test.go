@@ -1,7 +1,6 @@
 package sstable_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 	"github.com/kobalt-grid/regiondb/internal/testing/sstabletest"
 )
 
@@ -136,9 +134,8 @@ func TestReadIsChargedForTheCachedFragmentOfEachFile(t *testing.T) {
 }
 
 func TestReadIsChargedForTheDataBlockOfEachFile(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	_, err := readOverwrittenRow(t, 12<<10, overlappingFileCount/2, row.Selection{})
-	openbug.RequireCorrect(t, errors.Is(err, admission.ErrExhausted), "the get held %d blocks with memory for half of them: error=%v", overlappingFileCount, err)
+	require.ErrorIs(t, err, admission.ErrExhausted)
 }
 
 func TestEveryCorruptByteIsDetected(t *testing.T) {

@@ -1,0 +1,79 @@
+package merge_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// reopenFiles gives the files an empty cache, and resets their counters.
+func (s *store) reopenFiles(cacheBytes int64) (storedBytes int) {
+	s.cache = blockcache.New(cacheBytes)
+	for index, file := range s.files {
+		s.sources[len(s.files)-1-index], storedBytes = file.Open(row.Range{}, s.cache), storedBytes+file.Len()
+		file.ReadBytes, file.ReadCount = 0, 0
+	}
+	return storedBytes
+}
+
+func (s *store) sumReads() (byteCount, readCount int) {
+	for _, file := range s.files {
+		byteCount, readCount = byteCount+file.ReadBytes, readCount+file.ReadCount
+	}
+	return byteCount, readCount
+}
+
+func TestScanOfManyWindowsIsChargedForTheFilesThatItsPageReaches(t *testing.T) {
+	const fileCount, readingCount = 40, 500
+	files := (&readingSet{meterCount: 6, fileCount: fileCount, readingCount: readingCount, isDecimal: true}).newStore(t)
+	scanRows := func(rowCount, allowedBytes int) error {
+		query, memory := files.newQuery(nil), admission.NewAllowance(allowedBytes)
+		query.Memory = &memory
+		var page row.PageBuilder
+		page.ResetWithReducer(nil, aggregate.NewReducer(&aggregate.Plan{Query: &aggregate.Query{}}))
+		_, _, err := files.reader.Scan(query, row.Range{Start: formatReadingKey(1, 0)}, false, merge.Limits{RowCount: rowCount}, &page)
+		return err
+	}
+	require.NoError(t, scanRows(12*readingCount, 1<<20))
+	require.Equal(t, 12, files.reader.Stats.SourceCount)
+	require.ErrorIs(t, scanRows(fileCount*readingCount, 1<<20), admission.ErrExhausted)
+	require.NoError(t, scanRows(fileCount*readingCount, 4<<20))
+}
+
+func TestPagesOfAScanReadEachBlockOnce(t *testing.T) {
+	files := (&readingSet{meterCount: 8, fileCount: 10, readingCount: 1500}).newStore(t)
+	for _, reverse := range []bool{false, true} {
+		// The cache is full of other blocks, and so admits none that is missed once.
+		storedBytes := files.reopenFiles(4 << 20)
+		for number := range uint64(2000) {
+			files.cache.Put(blockcache.Key{number}, make([]byte, 4000), blockcache.Low)
+		}
+		files.readPages(nil, nil, reverse, new(row.PageBuilder))
+		readBytes, _ := files.sumReads()
+		require.Less(t, readBytes, storedBytes*11/10)
+	}
+}
+
+// BenchmarkWindows reads everything from 84 files of a month, which the cache cannot hold.
+func BenchmarkWindows(b *testing.B) {
+	files := (&readingSet{meterCount: 48, fileCount: 84, readingCount: 2880}).newStore(b)
+	for name, reduction := range map[string]*aggregate.Query{"scan": nil, "count": {}} {
+		b.Run(name, func(b *testing.B) {
+			storedBytes, page := files.reopenFiles(48<<20), &row.PageBuilder{PermitsSeries: reduction == nil}
+			start := getCPUTime(b)
+			for b.Loop() {
+				files.readPages(&row.Selection{KeysOnly: reduction != nil}, reduction, false, page)
+			}
+			readBytes, readCount := files.sumReads()
+			b.ReportMetric(float64(getCPUTime(b)-start)/float64(b.N*48*84*2880), "ns/row")
+			b.ReportMetric(float64(readBytes)/float64(b.N*storedBytes), "reads/byte")
+			b.ReportMetric(float64(readBytes)/float64(readCount), "bytes/read")
+		})
+	}
+}
