@@ -34,6 +34,8 @@ type cursor struct {
 	blockIterator        BlockIterator
 	inBlock              *blockCursor
 	isAtBound, isInBlock bool
+	// hasConsultedIndex is set once narrowBound has been called.
+	hasConsultedIndex bool
 	// pendingBatchCount batches precede the next attempt to enter a block.
 	pendingBatchCount int
 

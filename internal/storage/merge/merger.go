@@ -220,6 +220,9 @@ func (m *merger) seekWinner() error {
 		boundary = m.getBoundaryBefore(m.winner.key)
 	case m.isBacklogScan():
 		return m.openRemainingCursors()
+	case m.stats.SourceCount >= eagerSourceCount && m.narrowBound(m.winner, m.getBoundaryBefore(m.winner.key)):
+		m.restoreOrder()
+		return nil
 	}
 	return m.seekBoundary(boundary)
 }

@@ -19,6 +19,8 @@ const (
 	shortScanSourceBytes, longScanSourceBytes = 32 << 10, 64 << 10
 	// A long scan that has opened backlogSourceCount sources knows how many it needs for a page.
 	backlogSourceCount = 8
+	// A short scan opens eagerSourceCount sources without narrowBound, because it probably needs their rows.
+	eagerSourceCount = 2
 	// maxConcurrentSeekCount bounds the disk reads that one scan has in progress.
 	maxConcurrentSeekCount = 16
 )
@@ -59,6 +61,7 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 		case len(current.key) > 0 && (len(near) == 0 || m.hasReached(current.key, near)):
 		case current.isPassive && len(near) > 0:
 			current.key = near
+		case len(m.opening) >= eagerSourceCount && m.narrowBound(current, near):
 		default:
 			m.opening = append(m.opening, current)
 		}
@@ -102,7 +105,7 @@ func (m *merger) addCursor(sourceIndex int, source PropertiesProvider) error {
 	if _, far := m.orderBoundaries(m.request.Keys); !properties.HasNoRows && (len(properties.Bound) == 0 || !m.hasReached(properties.Bound, far)) {
 		m.cursors = m.cursors[:len(m.cursors)+1]
 		next.setBound(properties.Bound)
-		next.sourceIndex, next.isPassive, next.neededTimestamps = sourceIndex, false, allTimestamps
+		next.sourceIndex, next.isPassive, next.hasConsultedIndex, next.neededTimestamps = sourceIndex, false, false, allTimestamps
 	}
 	if len(properties.RangeTombstones) > 0 {
 		m.tombstoneSets = append(m.tombstoneSets, tombstoneSet{tombstones: properties.RangeTombstones, firstCursor: len(m.cursors)})
@@ -151,6 +154,25 @@ func (m *merger) unchargeSources(memory *admission.Reservation) {
 func (m *merger) isBacklogScan() bool {
 	return m.request.Access == AccessScan && m.request.MayBlock && m.stats.SourceCount >= backlogSourceCount &&
 		m.pageFraction*float64(len(m.cursors)) <= float64(m.stats.SourceCount)
+}
+
+// narrowBound sets the bound of a short scan's cursor to its first key after boundary, and reports whether the index
+// has that. The files of one day's uploads all span the same keys, but only one has a block that the scan needs.
+func (m *merger) narrowBound(current *cursor, boundary []byte) bool {
+	if m.request.Access != AccessPoint || current.hasConsultedIndex || current.iterator != nil || current.sourceIndex == len(m.sources) || len(boundary) == 0 {
+		return false
+	}
+	current.hasConsultedIndex = true
+	file, isFile := m.sources[current.sourceIndex].(FileSource)
+	if !isFile {
+		return false
+	}
+	key := file.AppendIndexedKey(current.properties.Bound[:0], boundary, m.isReverse())
+	if len(key) > 0 {
+		current.properties.Bound = key
+		current.setBound(key)
+	}
+	return len(key) > 0
 }
 
 // openIterator does nothing if current is open.

@@ -194,6 +194,7 @@ func newSeriesGenerator(t *testing.T, seed uint64) *seriesGenerator {
 	for range 1 + g.IntN(3) {
 		g.columns = append(g.columns, row.Column{Family: []byte(selectOne(&g.generator, "all", "one", "one", "ttl")), Qualifier: fmt.Append(nil, len(g.columns))})
 	}
+	g.files.pinsPartitions = true
 	g.files.blockBytes, g.files.selectsBestCodec, g.expected = selectOne(&g.generator, 200, 500, 4096), g.IntN(3) > 0, model.NewTable(g.files.retention.Schema)
 	return g
 }
@@ -239,6 +240,10 @@ func (g *seriesGenerator) compareSeriesReads() {
 	limits := merge.Limits{RowCount: selectOne(&g.generator, 0, 0, 0, 20, 77), Bytes: selectOne(&g.generator, 0, 0, 3000), DeltaCount: selectOne(&g.generator, 0, 0, 50)}
 	g.files.permitsSeries = g.IntN(2) == 0
 	compareScan(g.t, g.files, g.expected, g.drawSeriesRange(), g.IntN(2) == 0, limits, g.drawSeriesSelection())
+
+	start := []byte(g.formatKey(g.IntN(seriesMeterCount), g.IntN(g.readingCount+1)))
+	shortKeys := row.Range{Start: start, End: []byte(g.formatKey(g.IntN(seriesMeterCount), g.IntN(g.readingCount+1)))}
+	compareScan(g.t, g.files, g.expected, shortKeys.Intersect(row.NewPrefixRange(start[:4])), g.IntN(2) == 0, merge.Limits{RowCount: selectOne(&g.generator, 1, 2, 5)}, g.drawSeriesSelection())
 
 	selection := g.drawSeriesSelection()
 	query := aggregate.Query{Encoding: aggregate.EncodingDecimal, PrefixLength: selectOne(&g.generator, 0, 3, 4, 4, 5, 10, 13, 14, 40)}

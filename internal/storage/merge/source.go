@@ -134,14 +134,17 @@ type Source interface {
 	NewIterator(request *Request) Iterator
 }
 
-// FileSource is a Source whose memory is mostly not in the processor's cache. A read calls each method for
-// several sources in a row, so that their cache misses overlap. None performs I/O.
+// FileSource is a Source whose memory is mostly not in the processor's cache. A read calls the first three methods
+// for several sources in a row, so that their cache misses overlap. None performs I/O.
 type FileSource interface {
 	// LocateFilterLine returns nil, or a line that does not match request.Key if Get would append no delta.
 	LocateFilterLine(request *Request) *FilterLine
 	// PrefetchFields and then PrefetchKeys precede GetScanProperties.
 	PrefetchFields()
 	PrefetchKeys()
+	// AppendIndexedKey appends the key at which a Seek to boundary would arrive, or one that precedes it
+	// outside the source's bounds. It appends nothing unless its resident index has that key.
+	AppendIndexedKey(buffer, boundary []byte, reverse bool) []byte
 }
 
 // PropertiesProvider describes one source, or several together.

@@ -26,6 +26,8 @@ type store struct {
 	// selectsBestCodec is set for files as a server writes them.
 	selectsBestCodec bool
 	permitsSeries    bool
+	// pinsPartitions warms most files, as a server does.
+	pinsPartitions bool
 	// maxTailCount limits the oldest files that a query describes together.
 	maxTailCount int
 	cache        *blockcache.Cache
@@ -66,7 +68,11 @@ func (s *store) writeFile(write func(*sstable.Writer)) merge.Source {
 	_, err := writer.Finish()
 	require.NoError(s.t, err)
 	s.files = append(s.files, file)
-	return file.Open(row.Range{}, s.cache)
+	reader := file.Open(row.Range{}, s.cache)
+	if s.pinsPartitions && len(s.files)%4 > 0 {
+		require.NoError(s.t, reader.Warm(context.Background()))
+	}
+	return reader
 }
 
 // flushMemtable writes the pending deltas as they are, without looking at older files.

@@ -1,15 +1,18 @@
 package merge_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
 
 // reopenFiles gives the files an empty cache, and resets their counters.
@@ -75,5 +78,28 @@ func BenchmarkWindows(b *testing.B) {
 			b.ReportMetric(float64(readBytes)/float64(b.N*storedBytes), "reads/byte")
 			b.ReportMetric(float64(readBytes)/float64(readCount), "bytes/read")
 		})
+	}
+}
+
+func TestNewestReadingReadsFewFilesOfOneDay(t *testing.T) {
+	const fileCount, meterCount = 16, 160
+	set, random := readingSet{}, rand.New(rand.NewPCG(1, 2))
+	files := newStore(t, &pb.Family{Name: "m", MaxVersions: 1})
+	for index := range fileCount {
+		files.writeFile(func(writer *sstable.Writer) {
+			for meter := index; meter < meterCount; meter += fileCount {
+				for reading := range 96 {
+					require.NoError(t, writer.Add(set.buildReading(random, meter, reading, false)))
+				}
+			}
+		})
+		reader := files.files[index].Open(row.Range{}, files.cache)
+		require.NoError(t, reader.Warm(t.Context()))
+		files.sources = append(files.sources, reader)
+	}
+	for meter := 2 * fileCount; meter < 3*fileCount; meter++ {
+		rows, _ := files.scanPage(row.NewPrefixRange(formatReadingKey(meter, 0)[:11]), true, merge.Limits{RowCount: 1}, nil)
+		require.Contains(t, rows[0], string(formatReadingKey(meter, firstReadingSeconds+95*900)))
+		require.LessOrEqual(t, files.reader.Stats.SourceCount, 3)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
+	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -77,6 +78,35 @@ func (r *Reader) PrefetchKeys() {
 		r.metadata.keySpan.Load()
 		prefetch.GetSliceSpan(r.metadata.suffixes.intervals).Load()
 	}
+}
+
+// AppendIndexedKey implements merge.FileSource.
+func (r *Reader) AppendIndexedKey(buffer, boundary []byte, reverse bool) []byte {
+	if !r.isLoaded.Load() {
+		return buffer
+	}
+	position := r.metadata.topIndex.findLowerBound(boundary)
+	if position == r.metadata.topIndex.count {
+		return buffer
+	}
+	payload := r.metadata.partitions.getPayload(position)
+	if len(payload) == 0 || payload[1]&partitionHasRuns == 0 {
+		return buffer
+	}
+	var blocks partition
+	var keys columnar.Keys
+	blocks.resetPayload(payload)
+	_ = keys.Reset(blocks.runs) // validateRuns has accepted them.
+	index, _ := keys.Search(boundary)
+	if reverse {
+		index--
+	}
+	if uint(index) >= uint(keys.GetCount()) {
+		return buffer
+	}
+	runIndex := keys.FindRun(index)
+	run := keys.GetRun(runIndex)
+	return run.Format.AppendSuffix(keys.AppendPrefix(buffer, runIndex), run.GetSuffix(index))
 }
 
 // prefetchIndex starts the loads that lead to a partition. The metadata must be loaded.
