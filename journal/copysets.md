@@ -30,3 +30,9 @@ A move to a server outside the replica set takes the target's copyset with the l
 - A failure's load lands on 12 ring neighbours, about 8% each. The balancer's tolerance is set above that.
 - Substitutes for dead holders, and regions placed before a neighbour joined, add triples that nothing removes later.
 - Below 15 servers the offsets wrap around and collide, and a server has fewer peers.
+
+## Racks
+
+The offsets {0, 1, 4} put two copies into one of three alternating racks, and the substitutes gave some peers two copysets. With two racks, a substitute for the second member completed another copyset than the seed's. In a simulation with 60 servers, a successor then owned 1.62 times the mean after an eviction and a crash in a new table, and 1.54 times in a table that the balancer had spread over three racks.
+
+The ring now takes the first of five pairs of shapes that has no difference divisible by its number of racks, and with two racks starts from the member in the other one. Both cases stay within 1.35. Stored sets remain valid, and [the balancer](balancer.md#choice) changes only those that crowd a successor.

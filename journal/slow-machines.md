@@ -73,3 +73,15 @@ The 4 TB run evicted three: two in the cold start of the clients, and one that h
 ## Five peers instead of three
 
 `TestAtMostTwoOfFewMachinesAreEvicted` failed once in about 150 runs: with four slow machines of ten, only one was evicted within a minute. Each round draws new peers, and two slow ones among three end the comparison. By arithmetic, 13% of the comparisons then pass their eight rounds. With five peers it is 36%, and every one after the first eviction.
+
+## Eviction during a repair
+
+That price was too high. A throttled server, 4 s after another had crashed, caused 11,974 slow reads against 710, and a repair may begin after five minutes and take hours. Since 0.6.0 the repair is no condition. A demoted server keeps serving its copies, repair drops none before it has a replacement, and a server that is slow from the repair's traffic counts as busy. A simulated test evicts the last holder of a region's files.
+
+On cores that other work saturated, that workload had 3,745 slow reads of the throttled server's regions, and its control 7,584. So the eviction is shown, and no figure for it.
+
+## Probation under load
+
+On [60 machines](sixty-servers.md#evictions-of-slow-machines), five were evicted 19 times: a host withholds cycles only from a machine that wants them, so each passed its probation while idle. During each round of its probation, a server now spins on as many cores as its peers use, at most half of its own. Giving it a few regions instead was not built, since their clients would pay for the test. Only a simulated test shows the effect; it has not run on such a host.
+
+I first multiplied the probation by eight for each eviction within a day. On 18 machines, the hosts then turned out to withhold time from a different machine every minute. By arithmetic, all would have reached the longest probation, and filled the limit of a tenth with healthy machines. It now grows fourfold, up to 90 minutes, and only after an eviction within five minutes of the return.

@@ -2356,7 +2356,7 @@ type ClusterStatus struct {
 	Consumers []*ConsumerStatus `protobuf:"bytes,24,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// There is no leader in view, and the coordinator that answers reaches no other node.
 	IsIsolated bool `protobuf:"varint,31,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
-	// Busiest first; only those of the tables that the caller may read.
+	// Busiest first.
 	HotKeys       []*HotKey `protobuf:"bytes,40,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -906,7 +906,7 @@ func (x *RegionReport) GetKeyDistribution() *KeyDistribution {
 // KeyDistribution describes a sample of the keys of a region's recent requests.
 type KeyDistribution struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent from the replies to clients, who may lack the right to read it.
+	// Empty unless it occurs several times in the sample.
 	HottestKey []byte `protobuf:"bytes,1,opt,name=hottest_key,json=hottestKey,proto3" json:"hottest_key,omitempty"`
 	// The fraction of the requests that have hottest_key.
 	HottestKeyShare float64 `protobuf:"fixed64,2,opt,name=hottest_key_share,json=hottestKeyShare,proto3" json:"hottest_key_share,omitempty"`
