@@ -26,6 +26,11 @@ func GetObjectSpan[Object any](object *Object) Span {
 	return NewSpan(unsafe.Pointer(object), unsafe.Sizeof(*object))
 }
 
+// GetFieldSpan returns the span from *first through *last, which are fields of one object.
+func GetFieldSpan[First, Last any](first *First, last *Last) Span {
+	return Span{GetObjectSpan(first).start, GetObjectSpan(last).end}
+}
+
 // GetSliceSpan returns the span of the elements up to the length.
 func GetSliceSpan[Element any](elements []Element) Span {
 	return NewSpan(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(elements[0]))

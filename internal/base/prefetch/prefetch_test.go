@@ -15,6 +15,7 @@ func TestSpanCoversEveryLineAndSurvivesItsMemory(t *testing.T) {
 	whole, part := GetSliceSpan(memory), GetSliceSpan(memory[lineBytes+60:][:5])
 	require.Equal(t, Span{whole.start + lineBytes, whole.start + 2*lineBytes + 1}, part)
 	require.Equal(t, Span{whole.start, whole.start + 3}, GetObjectSpan(&memory[2]))
+	require.Equal(t, part, GetFieldSpan(&memory[lineBytes+60], &memory[lineBytes+64]))
 	require.Zero(t, GetObjectSpan[int](nil))
 	require.Zero(t, GetSliceSpan(memory[3:3]))
 	require.NoError(t, unix.Munmap(memory))

@@ -3,11 +3,15 @@ package dedup
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-const blockVersion = 1
+const (
+	blockVersion        = 1
+	maxEntryHeaderBytes = 32
+)
 
 // Block is an encoded list of entries: the side block of a file.
 type Block struct {
@@ -23,6 +27,9 @@ func (b *Block) AddEntry(entry Entry) {
 		members := b.Data[len(b.Data)-9:]
 		binary.LittleEndian.PutUint64(members, binary.LittleEndian.Uint64(members)|entry.members)
 		return
+	}
+	if entryBytes := maxEntryHeaderBytes + len(entry.result); cap(b.Data)-len(b.Data) < entryBytes {
+		b.Data = slices.Grow(b.Data, len(b.Data)+entryBytes) // append would grow by only a quarter, and leave five times the garbage.
 	}
 	if len(b.Data) == 0 {
 		b.Data = append(b.Data, blockVersion)

@@ -17,6 +17,11 @@ import (
 type tree struct {
 	root      atomic.Pointer[page] // nil until the first insertion
 	sizeBytes int64
+	// isAscending is set if the last insertion directly followed the one before in its leaf, as in a bulk
+	// load. last is then its position, and fence the least key of the next leaf, or zero.
+	last        position
+	fence       address
+	isAscending bool
 }
 
 // bound selects the keys below key, or with isInclusive up to it. A nil key is above every key.
@@ -39,6 +44,24 @@ type position struct {
 
 func (p *position) getNode() address { return p.page.nodes[p.slots[p.rank]] }
 
+// getNextNode returns fence at the end of the page.
+func (p *position) getNextNode(fence address) address {
+	if p.rank+1 == p.count {
+		return fence
+	}
+	return p.page.nodes[p.slots[p.rank+1]]
+}
+
+// insertEntry publishes added after p, whose page is not full, and selects it.
+func (p *position) insertEntry(nodes *arena, added entry) {
+	p.page.fillSlot(nodes, p.count, added)
+	p.rank++
+	copy(p.slots[p.rank+1:], p.slots[p.rank:])
+	p.slots[p.rank] = byte(p.count)
+	p.count++
+	p.page.publishOrder(&p.order)
+}
+
 // findLast selects the last key of p.page within limit, which has one. It returns that key's child, if any.
 func (p *position) findLast(nodes *arena, limit bound) (child *page) {
 	for {
@@ -60,10 +83,7 @@ func (t *tree) findLast(nodes *arena, limit bound, found *position) (fence addre
 	found.page = t.root.Load()
 	prefetch.NewSpan(unsafe.Pointer(found.page), getPageBytes(1)).Load()
 	for child := found.findLast(nodes, limit); child != nil; child = found.findLast(nodes, limit) {
-		if found.rank+1 < found.count {
-			fence = found.page.nodes[found.slots[found.rank+1]]
-		}
-		found.page = child
+		fence, found.page = found.getNextNode(fence), child
 	}
 	return fence
 }
@@ -84,16 +104,28 @@ func (t *tree) insertNode(nodes *arena, location address) {
 		t.root.Store(t.addPage(nodes, 0, []entry{{node: nodes.addNode(nil)}, {node: location}}))
 		return
 	}
+	if t.isAscending && t.fitsAfterLast(nodes, nodes.getNode(location).getKey()) {
+		t.last.insertEntry(nodes, entry{node: location})
+		return
+	}
 	prefetch.NewSpan(unsafe.Pointer(root), getPageBytes(1)).Load()
+	t.fence, t.isAscending = 0, false
 	if lower, upper := t.insertBelow(nodes, root, location); lower.child != nil {
 		t.root.Store(t.addPage(nodes, root.level+1, []entry{lower, upper}))
 	}
+}
+
+func (t *tree) fitsAfterLast(nodes *arena, key []byte) bool {
+	next := t.last.getNextNode(t.fence)
+	return t.last.count < slotCount && bytes.Compare(nodes.getNode(t.last.getNode()).getKey(), key) < 0 &&
+		(next == 0 || bytes.Compare(key, nodes.getNode(next).getKey()) < 0)
 }
 
 // insertBelow returns the two replacements of target if that is full.
 func (t *tree) insertBelow(nodes *arena, target *page, location address) (lower, upper entry) {
 	found, added := position{page: target}, entry{node: location}
 	if child := found.findLast(nodes, bound{key: nodes.getNode(location).getKey()}); child != nil {
+		t.fence = found.getNextNode(t.fence)
 		if lower, added = t.insertBelow(nodes, child, location); lower.child == nil {
 			return entry{}, entry{}
 		}
@@ -101,13 +133,11 @@ func (t *tree) insertBelow(nodes *arena, target *page, location address) (lower,
 	if found.count == slotCount {
 		return t.splitPage(nodes, &found, lower, added)
 	}
-	target.fillSlot(nodes, found.count, added)
-	copy(found.slots[found.rank+2:], found.slots[found.rank+1:])
-	found.slots[found.rank+1] = byte(found.count)
-	found.count++
-	target.publishOrder(&found.order)
+	found.insertEntry(nodes, added)
 	if lower.child != nil {
-		target.getChild(found.slots[found.rank]).Store(lower.child)
+		target.getChild(found.slots[found.rank-1]).Store(lower.child)
+	} else {
+		t.last, t.isAscending = found, target == t.last.page && found.rank == t.last.rank+1
 	}
 	return entry{}, entry{}
 }

@@ -53,6 +53,7 @@ func TestSeeksAgreeWithASortedList(t *testing.T) {
 		"ascending":          func(step int) string { return fmt.Sprintf("%08d", step) },
 		"descending":         func(step int) string { return fmt.Sprintf("%08d", 1e6-step) },
 		"series":             func(step int) string { return fmt.Sprintf("%010d#%010d", random.IntN(300), step) },
+		"runs":               func(step int) string { return fmt.Sprintf("%03d#%06d", step/7*37%101, step^step>>9&3) },
 		"extreme digests":    func(int) string { return drawBytes(24) },
 		"long common prefix": func(int) string { return strings.Repeat("p", maxPrefixBytes-4+8*random.IntN(3)) + drawBytes(12) },
 	} {

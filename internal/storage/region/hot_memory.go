@@ -12,16 +12,15 @@ const hotMemoryInterval = 32
 // hotMemory lists what nearly every request to a region follows pointers to. A server has too many
 // regions for a cache to keep that. A stale list costs only time. See journal/request-cpu.md.
 type hotMemory struct {
-	reads  [40]atomic.Uintptr
-	writes [24]atomic.Uintptr
+	reads  [32]atomic.Uintptr
+	writes [16]atomic.Uintptr
 }
 
 // PrefetchRead starts to load the memory that a read will need.
 func (r *Region) PrefetchRead() {
 	prefetch.LoadObject(&r.hotMemory.reads)
-	prefetch.LoadObject(&r.readState)
-	prefetch.LoadObject(&r.keys)
-	prefetch.LoadObject(&r.counters)
+	prefetch.GetFieldSpan(&r.readState, &r.counters).Load()
+	prefetch.GetFieldSpan(&r.engine, &r.undecided).Load()
 	prefetch.LoadList(r.hotMemory.reads[:])
 }
 
@@ -32,7 +31,7 @@ func (r *Region) PrefetchWrite() {
 }
 
 func (r *Region) appendCommonSpans(spans []prefetch.Span, set *sourceSet) []prefetch.Span {
-	return set.active.table.AppendHotSpans(append(spans, prefetch.GetObjectSpan(set), prefetch.GetObjectSpan(set.manifest),
+	return set.active.table.AppendHotSpans(append(spans, prefetch.GetObjectSpan(set), prefetch.GetFieldSpan(&set.manifest.TimestampMark, &set.manifest.ExpiryLimit),
 		prefetch.GetSliceSpan(r.keys.Start), prefetch.GetSliceSpan(r.keys.End)))
 }
 
@@ -48,7 +47,9 @@ func (r *Region) listReadMemory(set *sourceSet) {
 
 // listWriteMemory requires the mutex.
 func (r *Region) listWriteMemory(set *sourceSet) {
-	spans := append(make([]prefetch.Span, 0, len(r.hotMemory.writes)), prefetch.GetObjectSpan(r), prefetch.GetObjectSpan(set.active), prefetch.GetObjectSpan(r.feed))
+	spans := append(make([]prefetch.Span, 0, len(r.hotMemory.writes)),
+		prefetch.GetFieldSpan(&r.engine, &r.submitterCount), prefetch.GetFieldSpan(&r.readState, &r.writeLoad), prefetch.GetFieldSpan(&r.mutex, &r.feed),
+		prefetch.GetObjectSpan(&set.manifest.ChangeLog), prefetch.GetObjectSpan(set.active), prefetch.GetObjectSpan(r.feed))
 	spans = set.active.table.AppendWriteSpans(r.appendCommonSpans(spans, set))
 	prefetch.SetList(r.hotMemory.writes[:], r.requestIDs.AppendHotSpans(spans))
 }
