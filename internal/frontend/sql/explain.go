@@ -98,7 +98,7 @@ func describeExpression(w *explainer, e *expression) string {
 		text = arguments[0] + "::" + e.resultType.Name
 	case name == function.ArrayName:
 		text = "(" + strings.Join(arguments, ", ") + ")"
-	case name == sortName:
+	case name == sortName || e.operation == andOperation && len(arguments) == 1:
 		text = arguments[0]
 	case len(arguments) > 1 && (function.IsOperator(name) || name == strings.ToUpper(name)):
 		text = "(" + strings.Join(arguments, " "+name+" ") + ")"

@@ -57,11 +57,11 @@ var queryGrammar = map[string]string{
 	"joinType": `JOIN | JOIN | LEFT JOIN | LEFT JOIN | RIGHT JOIN | FULL JOIN`, "lateralType": `JOIN | LEFT JOIN`,
 	"eventJoin":   `true | e.time = r.time | e.kind = 'outage' | e.time < r.time`,
 	"joinFilter":  `{filter} | {meterFilter} | {meterFilter} AND {filter} | ({meterFilter} OR {filter})`,
-	"meterFilter": `true | m.feeder_id = 7 | m.feeder_id IS {not} NULL | m.rate > 1 | m.meter_id {comparison} {meter} | m.serial LIKE '%7%' | m.meter_id IN (1, 12, 42)`,
+	"meterFilter": `true | m.feeder_id = 7 | m.feeder_id IS {not} NULL | m.rate > 1 | m.meter_id {comparison} {meter} | m.serial LIKE '%7%' | m.meter_id IN (1, 12, 42) | m.meter_id IN (1, 2, 4) | m.meter_id < 5`,
 	"meterColumn": `meter_id | feeder_id | rate`,
 	"joinKey":     `m.feeder_id | m.serial | m.meter_id | r.meter_id | m.rate | {key} | m.feeder_id + r.pulses`,
 	"joinAggregate": `count(*) | count(m.rate) | sum(r.kwh * m.rate) | max(m.serial) | count(DISTINCT m.feeder_id) | sum(r.kwh) FILTER (WHERE {meterFilter}) | count(*) FILTER (WHERE {joinFilter}) | sum(m.rate) | ` +
-		`sum(m.rate) FILTER (WHERE {filter}) | sum(CASE WHEN r.quality IS NULL THEN m.rate ELSE r.kwh END) | sum(coalesce(r.pulses, 7)) | count(coalesce(r.quality, m.serial))`,
+		`sum(m.rate) FILTER (WHERE {filter}) | sum(CASE WHEN r.quality IS NULL THEN m.rate ELSE r.kwh END) | sum(coalesce(r.pulses, 7)) | count(coalesce(r.quality, m.serial)) | sum(r.kwh * CASE WHEN {keyFilter} THEN m.rate ELSE 0.2 END)`,
 	"eventFilter": `true | r.kind {comparison} {kind} | r.kind IN ({kind}, {kind}) AND {keyFilter} | {keyFilter} | r.kind = {kind} AND r.meter_id = {meter} | r.note {not} LIKE {pattern}`,
 	"kind":        `'out' | 'outage' | 'out of range' | 'sag' | 'o' | 'out#1' | ''`,
 	"keyOrder":    `meter_id, time | meter_id DESC, time DESC | meter_id, time DESC | time {direction}, meter_id`,
@@ -97,7 +97,8 @@ var queryGrammar = map[string]string{
 		`bool_and({bool}) | bool_or(r.is_valid) | stddev({numeric}) | var_pop(r.pulses) | variance(r.kwh) | string_agg(r.quality, ',' ORDER BY r.time, r.meter_id) | array_agg(DISTINCT r.pulses) | ` +
 		`percentile_cont({fraction}) WITHIN GROUP (ORDER BY r.kwh {direction}) | percentile_disc({fraction}) WITHIN GROUP (ORDER BY r.time) | mode() WITHIN GROUP (ORDER BY r.quality) | avg(r.time - '2026-01-01') | ` +
 		`sum(CASE WHEN {filter} THEN r.kwh ELSE 0 END) | sum(CASE WHEN {filter} THEN r.pulses END) | sum(CASE WHEN {filter} THEN 1 ELSE 0 END) | count(CASE WHEN {filter} THEN 1 END) | ` +
-		`sum(r.kwh * CASE WHEN {keyFilter} THEN 0.30 ELSE 0.2 END) | sum(CASE WHEN {keyFilter} THEN {numeric0} * r.kwh ELSE {small} END) FILTER (WHERE {filter}) | sum({small}) FILTER (WHERE {filter})`,
+		`sum(r.kwh * CASE WHEN {keyFilter} THEN 0.30 ELSE 0.2 END) | sum(CASE WHEN {keyFilter} THEN {numeric0} * r.kwh ELSE {small} END) FILTER (WHERE {filter}) | sum({small}) FILTER (WHERE {filter}) | ` +
+		`sum(CASE WHEN {keyFilter} THEN {numeric0} WHEN {filter0} THEN {int0} END * {numeric0}) FILTER (WHERE {filter0}) | sum(CASE WHEN {keyFilter0} THEN NULL WHEN {keyFilter0} THEN r.kwh ELSE r.pulses END)`,
 	"fraction": `0 | 0.5 | 0.95 | 0.333 | 1`,
 	"window": `{ranking} OVER ({partition} ORDER BY {exact} {direction}) | {positional} OVER ({partition} ORDER BY time {direction}, meter_id {rowFrame}) | ` +
 		`{simpleAggregate} OVER ({partition} ORDER BY time, meter_id {rowFrame}) | {simpleAggregate} OVER ({partition}) | {simpleAggregate} OVER ({partition} ORDER BY {rangeFrame})`,

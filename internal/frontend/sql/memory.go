@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"slices"
+
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
@@ -39,6 +41,14 @@ func (m *memoryBudget) growGrant() {
 func (m *memoryBudget) releaseBytes(byteCount int) { m.usedBytes -= int64(byteCount) }
 
 func (m *memoryBudget) returnGrant() { m.engine.grantedBytes.Add(-m.grantedBytes) }
+
+// doubleIfFull makes room for count items. append grows a large slice by a quarter, and so copies each item four times.
+func doubleIfFull[Item any](items []Item, count int) []Item {
+	if cap(items)-len(items) >= count {
+		return items
+	}
+	return slices.Grow(items, len(items)+count)
+}
 
 // A memoryAccount is the part of a budget that one run of a plan node holds.
 type memoryAccount struct {

@@ -3,7 +3,6 @@ package sql
 import (
 	"slices"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
@@ -128,7 +127,9 @@ func (p *groupPlanner) addAggregate(partial aggregate.Function, column int, filt
 			return existing.output
 		}
 	}
-	p.termBudget--
+	if p.termBudget--; filter != nil {
+		p.termBudget -= filter.termCount
+	}
 	name := "count(*)"
 	if partial != aggregate.FunctionCountRows {
 		name = partialNames[partial] + "(" + p.scan.columns[column].name + ")"
@@ -153,7 +154,7 @@ func (p *groupPlanner) rewriteCall(original *aggregateCall) *aggregateCall {
 	// and would not keep a computed argument from failing on the other rows.
 	var filter *serverPredicate
 	if call.filter != nil && (column >= 0 || !call.arguments[0].readsAny(p.scan.columnSlots) && !p.isNullable) && p.scan.suppliesAllSlots(call.filter) {
-		filter = p.scan.compilePredicate(call.filter, &p.termBudget)
+		filter = p.scan.compilePredicate(call.filter, p.termBudget/2)
 	}
 	if filter != nil {
 		call.filter = nil
@@ -186,46 +187,4 @@ func (p *groupPlanner) rewriteCall(original *aggregateCall) *aggregateCall {
 // countRows returns the number of rows that a partial group, or a row that an outer join adds, stands for.
 func (p *groupPlanner) countRows(filter *serverPredicate) *expression {
 	return p.newOperation(coalesceOperation, value.Int8, p.addAggregate(aggregate.FunctionCountRows, 0, filter, value.Int8), newLiteral(value.Int8, value.NewInteger(1)))
-}
-
-func (p *groupPlanner) convertNumber(e *expression, target *value.Type) *expression {
-	if e.resultType == target {
-		return e
-	}
-	return p.newCall(function.FindCast(e.resultType, target), e)
-}
-
-// rewriteSum returns the sum of e over a partial group, as a numeric. A price or a condition of CASE
-// becomes part of the group's key, so that sum(kwh * price) is price * sum(kwh) for each group.
-func (p *groupPlanner) rewriteSum(e *expression, filter *serverPredicate) *expression {
-	multiply, _, _ := function.Resolve("*", []*value.Type{value.Numeric, value.Numeric})
-	if operand := p.scan.compileOperand(e); operand != nil && operand.Function == aggregate.TimeIdentity {
-		return p.addAggregate(aggregate.FunctionSum, operand.Column, filter, value.Numeric)
-	}
-	for index := 0; index < 2 && e.isCallOf("*") && e.resultType == value.Numeric; index++ {
-		if !p.readsInexactColumn(e.arguments[1-index]) {
-			return p.newCall(multiply, p.rewriteSum(e.arguments[index], filter), p.rewriteKey(e.arguments[1-index]))
-		}
-	}
-	if e.operation == caseOperation && p.readsInexactColumn(e) {
-		arguments := slices.Clone(e.arguments)
-		for index, argument := range arguments {
-			if index%2 == 0 && index < len(arguments)-1 {
-				arguments[index] = p.rewriteKey(argument)
-			} else {
-				arguments[index] = p.rewriteSum(argument, filter)
-			}
-		}
-		return p.newOperation(caseOperation, value.Numeric, arguments...)
-	}
-	// Without a row that passes filter, the sum is NULL.
-	count := p.countRows(filter)
-	isNonempty, _, _ := function.Resolve(">", []*value.Type{value.Int8, value.Int8})
-	return p.newOperation(caseOperation, value.Numeric, p.newCall(isNonempty, count, newLiteral(value.Int8, value.NewInteger(0))),
-		p.newCall(multiply, p.convertNumber(p.rewriteKey(e), value.Numeric), p.convertNumber(count, value.Numeric)), newLiteral(value.Numeric, value.Null))
-}
-
-func (p *groupPlanner) readsInexactColumn(e *expression) bool {
-	reads := slotSet{}.addReads(e)
-	return slices.ContainsFunc(p.scan.columns, func(column *expression) bool { return reads[column.slot] && !hasExactEquality(column.resultType) })
 }

@@ -3,111 +3,16 @@ package sql
 import (
 	"slices"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
-// sessionZone stands for the time zone at execution in serverOperand.TimeZone.
-const sessionZone = "session"
-
-// A serverOperand is an expression that the servers can compute.
-type serverOperand struct {
-	aggregate.Operand
-	// storedType is the type of the servers' result, and output has the expression's type.
-	storedType schema.Type
-	output     *expression
-}
-
-func (o *serverOperand) buildOperand(x *execution) aggregate.Operand {
-	operand := o.Operand
-	if operand.TimeZone == sessionZone {
-		operand.TimeZone = x.Location.String()
-	}
-	return operand
-}
-
-func (o *serverOperand) convertResult(stored schema.Value) value.Value {
-	switch resultType := o.output.resultType; {
-	case stored.IsNull():
-	case resultType == value.Date:
-		return value.NewInteger(stored.GetInt64() / value.Day)
-	case resultType == value.Numeric && o.storedType == schema.TypeBigint:
-		return value.NewNumeric(stored.GetInt64(), 0)
-	case resultType == value.Float8 && o.storedType == schema.TypeBigint:
-		return value.NewFloat(float64(stored.GetInt64()))
-	}
-	return value.ConvertFromStored(stored)
-}
-
-func (o *serverOperand) convertConstant(constant value.Value) schema.Value {
-	if o.output.resultType == value.Date && !constant.IsNull() {
-		return schema.NewTimestamp(constant.GetInteger() * value.Day)
-	}
-	return constant.ConvertToStored(o.storedType)
-}
-
-// truncationLengths holds the greatest length of each unit that the servers truncate to.
-var truncationLengths = map[aggregate.TimeUnit]int64{
-	"second": value.Second, "minute": value.Minute, "hour": value.Hour, "day": value.Day, "week": 7 * value.Day,
-	"month": 31 * value.Day, "quarter": 92 * value.Day, "year": 366 * value.Day,
-}
-
-// compileOperand returns nil if the servers cannot compute e.
-func (n *scanNode) compileOperand(e *expression) *serverOperand {
-	if column := n.findColumn(e); column >= 0 {
-		return &serverOperand{aggregate.Operand{Column: column}, n.schema.Columns[column].Type, e}
-	}
-	if e.operation != callOperation || len(e.arguments) == 0 {
-		return nil
-	}
-	sourceIndex := min(1, len(e.arguments)-1)
-	for index, argument := range e.arguments {
-		if index != sourceIndex && (argument.operation != literalOperation || argument.literal.IsNull()) {
-			return nil
-		}
-	}
-	o := n.compileOperand(e.arguments[sourceIndex])
-	if o == nil || o.Function != aggregate.TimeIdentity && o.storedType != schema.TypeBigint {
-		return nil
-	}
-	name, first, source := e.function.Name, e.arguments[0].literal, o.output.resultType
-	if o.output = e; o.storedType != schema.TypeTimestamp {
-		isExactCast := source == value.Int8 && e.resultType == value.Numeric || o.Function == aggregate.TimeExtract && (e.resultType == value.Int4 || e.resultType == value.Int8)
-		if name == function.CastName && isExactCast {
-			return o
-		}
-		return nil
-	}
-	if !o.IsLocal {
-		o.TimeZone = sessionZone
-	}
-	switch unit := aggregate.TimeUnit(function.GetUnitName(first)); {
-	case name == "timezone" && !o.IsLocal:
-		o.IsLocal, o.TimeZone = true, value.FindLocation(first.GetText()).String()
-	case name == function.CastName && e.resultType == value.Timestamp:
-		o.IsLocal = true
-	case (name == function.CastName || name == "date") && e.resultType == value.Date:
-		o.IsLocal, o.Function, o.Unit = true, aggregate.TimeTruncate, aggregate.UnitDay
-	case name == "date_trunc" && truncationLengths[unit] > 0:
-		if o.Function, o.Unit = aggregate.TimeTruncate, unit; len(e.arguments) == 3 {
-			o.TimeZone = value.FindLocation(e.arguments[2].literal.GetText()).String()
-		}
-	case name == "date_bin":
-		o.Function, o.Stride, o.Origin = aggregate.TimeBin, function.GetStride(first), e.arguments[2].literal.GetInteger()
-	case (name == "extract" || name == "date_part") && unit != "second" && (truncationLengths[unit] > 0 || slices.Contains([]aggregate.TimeUnit{"dow", "isodow", "doy", "isoyear"}, unit)):
-		o.Function, o.Unit, o.IsLocal, o.storedType = aggregate.TimeExtract, unit, false, schema.TypeBigint
-	default:
-		return nil
-	}
-	return o
-}
-
 // A serverPredicate is a condition that the servers can evaluate, once an execution has supplied its constants.
 type serverPredicate struct {
 	condition *expression
 	build     func(*execution) aggregate.Predicate
+	termCount int
 }
 
 var serverOperators = map[string][2]aggregate.Operator{
@@ -120,14 +25,13 @@ var serverOperators = map[string][2]aggregate.Operator{
 const maxListLength = 1000
 
 // compilePredicate returns nil if the servers cannot evaluate condition, or if its terms exceed termBudget.
-func (n *scanNode) compilePredicate(condition *expression, termBudget *int) *serverPredicate {
-	compiler := predicateCompiler{scan: n, slots: n.columnSlots, termBudget: *termBudget}
+func (n *scanNode) compilePredicate(condition *expression, termBudget int) *serverPredicate {
+	compiler := predicateCompiler{scan: n, slots: n.columnSlots, termBudget: termBudget}
 	build := compiler.compileCondition(condition, 2)
 	if build == nil || n.disablesPushdown {
 		return nil
 	}
-	*termBudget = compiler.termBudget
-	return &serverPredicate{condition, build}
+	return &serverPredicate{condition, build, termBudget - compiler.termBudget}
 }
 
 type predicateCompiler struct {
@@ -183,17 +87,12 @@ func (c *predicateCompiler) compileComparison(operator aggregate.Operator, left,
 	if operand == nil || right.readsAny(c.slots) || left.resultType == value.Float8 && operand.storedType != schema.TypeDouble {
 		return nil
 	}
-	// Only key ranges take any number of values. A join checks its keys itself, so they may be left out.
-	becomesRanges := c.scan.schema.Columns[operand.Column].KeyIndex == 0 && operand.Function == aggregate.TimeIdentity && !operand.IsLocal
-	isJoinKey := operator == aggregate.OperatorIn && !right.isConstant
-	if operator == aggregate.OperatorIn && !isJoinKey && (hasSubquery(right) || right.size > maxListLength) && (!becomesRanges || c.isNested) {
+	if operator == aggregate.OperatorIn && (hasSubquery(right) || right.size > maxListLength) && (!c.scan.isFirstKeyPart(operand.Operand) || c.isNested) {
 		return nil
 	}
 	return func(x *execution) aggregate.Predicate {
 		predicate, constant := aggregate.Predicate{Operator: operator, Operand: operand.buildOperand(x)}, x.evaluate(right)
 		switch {
-		case isJoinKey && !becomesRanges && (len(constant.GetElements()) > maxListLength || constant.CountIndirectBytes() > 100*maxListLength):
-			return aggregate.Predicate{Operator: aggregate.OperatorAnd}
 		case operator == aggregate.OperatorIn && !constant.IsNull():
 			predicate.Values = mapSlice(constant.GetElements(), operand.convertConstant)
 		case operator == aggregate.OperatorIn:
@@ -203,6 +102,11 @@ func (c *predicateCompiler) compileComparison(operator aggregate.Operator, left,
 		}
 		return predicate
 	}
+}
+
+// isFirstKeyPart reports whether IN on operand becomes key ranges, of which there may be any number.
+func (n *scanNode) isFirstKeyPart(operand aggregate.Operand) bool {
+	return n.schema.Columns[operand.Column].KeyIndex == 0 && operand.Function == aggregate.TimeIdentity && !operand.IsLocal
 }
 
 func hasSubquery(e *expression) bool {
@@ -231,13 +135,39 @@ func combinePredicates(operator aggregate.Operator, children []aggregate.Predica
 	return combined
 }
 
-func (n *scanNode) buildFilter(x *execution) *aggregate.Predicate {
+// relaxJoinKeys returns a cheaper predicate that the keys of a join imply. Unless mustBeExact, the join checks its keys again.
+func (n *scanNode) relaxJoinKeys(keys aggregate.Predicate, mustBeExact bool) aggregate.Predicate {
+	count, textBytes := len(keys.Values), 0
+	if keys.Operator != aggregate.OperatorIn || count < 2 {
+		return keys
+	}
+	// The keys are sorted and distinct. If they are dense, one range is cheaper than one for each.
+	if gapCount := uint64(keys.Values[count-1].GetInt64()-keys.Values[0].GetInt64()) - uint64(count-1); keys.Values[0].Type == schema.TypeBigint &&
+		n.isFirstKeyPart(keys.Operand) && n.schema.KeyParts[0].IsOrdered && (gapCount == 0 || !mustBeExact && gapCount < uint64(count/2)) {
+		return aggregate.Predicate{Operator: aggregate.OperatorAnd, Children: []aggregate.Predicate{
+			{Operator: aggregate.OperatorGreaterOrEqual, Operand: keys.Operand, Values: keys.Values[:1]},
+			{Operator: aggregate.OperatorLessOrEqual, Operand: keys.Operand, Values: keys.Values[count-1:]},
+		}}
+	}
+	for _, key := range keys.Values {
+		textBytes += len(key.GetText())
+	}
+	if !n.isFirstKeyPart(keys.Operand) && (count > maxListLength || textBytes > 100*maxListLength) {
+		return aggregate.Predicate{Operator: aggregate.OperatorAnd}
+	}
+	return keys
+}
+
+func (n *scanNode) buildFilter(x *execution, needsExactJoinKeys bool) *aggregate.Predicate {
 	if len(n.predicates) == 0 {
 		return nil
 	}
 	conjuncts := make([]aggregate.Predicate, 0, len(n.predicates))
 	for _, predicate := range n.predicates {
 		built := predicate.build(x)
+		if e := predicate.condition; e.operation == inOperation && !e.arguments[1].isConstant {
+			built = n.relaxJoinKeys(built, needsExactJoinKeys)
+		}
 		conjuncts = appendTimeBounds(append(conjuncts, built), built)
 	}
 	return new(combinePredicates(aggregate.OperatorAnd, conjuncts))

@@ -160,7 +160,7 @@ func (t *groupTable) findGroup() int {
 	} else if t.groupCount > 0 {
 		return 0
 	}
-	t.keyValues, t.accumulators = t.x.appendValues(t.keyValues, t.keys), append(t.accumulators, make([]accumulator, len(t.calls))...)
+	t.keyValues, t.accumulators = t.x.appendValues(doubleIfFull(t.keyValues, len(t.keys)), t.keys), append(doubleIfFull(t.accumulators, len(t.calls)), make([]accumulator, len(t.calls))...)
 	t.memory.addRow(t.keyValues[t.groupCount*len(t.keys):])
 	t.memory.addBytes(len(t.key) + len(t.calls)*int(unsafe.Sizeof(accumulator{})))
 	t.groupCount++

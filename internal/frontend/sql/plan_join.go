@@ -47,7 +47,7 @@ func (n *joinNode) emitRows(x *execution, emit func() bool) bool {
 			row.nextIndex, firstIndexes[string(key)] = firstIndexes[string(key)], len(rows)
 			memory.addBytes(rowOverheadBytes + len(key))
 		}
-		rows = append(rows, row)
+		rows = append(doubleIfFull(rows, 1), row)
 		return true
 	})
 	if n.classScan != nil {

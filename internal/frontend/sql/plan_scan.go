@@ -42,7 +42,7 @@ type serverAggregate struct {
 
 // buildSelect leaves out the group key that is stored in omittedKey, which may be nil.
 func (n *scanNode) buildSelect(x *execution, omittedKey *expression) *aggregate.Select {
-	query := &aggregate.Select{Schema: n.schema, Filter: n.buildFilter(x)}
+	query := &aggregate.Select{Schema: n.schema, Filter: n.buildFilter(x, omittedKey != nil)}
 	if n.groups == nil {
 		query.Columns, query.IsReverse = n.selectedColumns, n.isReverse
 		if _, end := n.limit.evaluateBounds(x); end < math.MaxInt32 {
@@ -125,9 +125,9 @@ func (n *scanNode) suppliesAllSlots(e *expression) bool {
 func (n *scanNode) pushConditions(_ *builder, conditions []*expression) node {
 	termBudget := aggregate.MaxTermCount - schema.MaxColumnCount
 	_, kept := partitionConditions(conditions, func(condition *expression) bool {
-		predicate := n.compilePredicate(condition, &termBudget)
+		predicate := n.compilePredicate(condition, termBudget)
 		if predicate != nil {
-			n.predicates = append(n.predicates, *predicate)
+			n.predicates, termBudget = append(n.predicates, *predicate), termBudget-predicate.termCount
 		}
 		return predicate != nil
 	})

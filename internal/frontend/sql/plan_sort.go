@@ -138,7 +138,7 @@ func (n *sortNode) emitRows(x *execution, emit func() bool) bool {
 				return true
 			}
 		}
-		if rows = append(rows, memory.addRow(x.saveRow(n.order.expressions, n.carriedSlots))); int64(len(rows)/2) > keptCount {
+		if rows = append(doubleIfFull(rows, 1), memory.addRow(x.saveRow(n.order.expressions, n.carriedSlots))); int64(len(rows)/2) > keptCount {
 			x.sortRows(n.order.directions, rows)
 			rows, lastKept = slices.Delete(rows, int(keptCount), len(rows)), rows[keptCount-1]
 			memory.releaseAll()
