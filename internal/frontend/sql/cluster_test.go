@@ -165,6 +165,19 @@ func TestPreparedStatementFollowsTheSchema(t *testing.T) {
 	})
 }
 
+func TestSumOfDoublesFailsOnOverflow(t *testing.T) {
+	readings := generateTables(1)["readings"]
+	readings.writes = readings.writes[:2]
+	for _, write := range readings.writes {
+		write.row[readings.schema.FindColumn("volts")] = schema.NewDouble(1e308)
+	}
+	runCluster(t, 1, map[string]*testTable{"readings": readings}, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
+		for _, session.disablesPushdown = range []bool{false, true} {
+			require.Equal(t, value.NumericValueOutOfRange, runQuery(t.Context(), session, "SELECT sum(volts) FROM readings").errorCode)
+		}
+	})
+}
+
 func TestQueriesInKeyOrderHoldOneMeterAtATime(t *testing.T) {
 	runCluster(t, 1, map[string]*testTable{"readings": generateTables(1)["readings"]}, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
 		session.engine = NewEngine(Options{StatementMemoryBytes: 40_000})

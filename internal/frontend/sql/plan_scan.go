@@ -101,7 +101,11 @@ func (n *scanNode) emitGroups(x *execution, omittedKey *expression, emit func() 
 			x.slots[keys[index].output.slot] = keys[index].convertResult(row[index])
 		}
 		for index, partial := range n.groups.aggregates {
-			x.slots[partial.output.slot] = value.ConvertFromStored(row[len(keys)+index])
+			result := row[len(keys)+index]
+			if result.Type == schema.TypeDouble && partial.function == aggregate.FunctionSum && math.IsInf(result.GetDouble(), 0) {
+				panic(value.Errorf(value.NumericValueOutOfRange, "value out of range: %s overflows, or a value is infinite", partial.output.name))
+			}
+			x.slots[partial.output.slot] = value.ConvertFromStored(result)
 		}
 		return emit()
 	})

@@ -19,7 +19,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
-// DefaultStatementMemoryBytes holds the groups of about a million meters.
+// DefaultStatementMemoryBytes holds a sort or a join of about a million rows.
 const DefaultStatementMemoryBytes = 512 << 20
 
 // Options configure an Engine.

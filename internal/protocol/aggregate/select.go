@@ -19,7 +19,8 @@ const (
 // rows, which have Columns, in key order.
 //
 // Otherwise the result is partial groups, which have GroupKeys and then Aggregates. One group may
-// come in several parts, in any order, which Function.Combine adds. Without matching rows there is no group.
+// come in several parts, which Function.Combine adds. The parts come in the key order of their first
+// rows, which lets SQL stream groups by a prefix of the key. Without matching rows there is no group.
 type Select struct {
 	Schema *schema.Schema
 	// Filter selects the rows for which it is true. The key ranges and the skip scan are derived

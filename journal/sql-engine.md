@@ -1,0 +1,62 @@
+# The SQL engine: its parser, its plans and its comparison with PostgreSQL
+
+**Decision.** A binder and an executor of our own sit on multigres's parser at v0.1.0. The binder refuses what it does not implement, the servers compute partial groups also below joins, and CI compares fixed and random queries with PostgreSQL 15.
+
+## Problem
+
+Every question about many meters needed a program or a second database. Trials of existing engines found none that fits: go-mysql-server needs cgo or a build tag and types a sum of decimals as a double, and SQLite has neither decimals nor timestamps. Neither can push an aggregate down.
+
+## The parser
+
+| Option | Finding |
+| --- | --- |
+| `multigres/multigres` v0.1.1 | Needs Go 1.26.12. |
+| `namiri-tech/pgparser` v0.1.0, a republished copy | The upstream commit that it names, a75cd06b, was not available as a module, so the copy could not be verified. Not used. |
+| **`multigres/multigres` v0.1.0** | From the parser's makers, needs Go 1.25, and adds one module. The trials had missed this release. |
+
+With the engine, the binary grew from 73 MB (0.5.0) to 92 MB, and its initialization by under 1 ms.
+
+Reading the grammar, and comparing with PostgreSQL, showed input whose tree has another meaning. The binder cannot see that, so `checkTokens` refuses it. Check this list when the parser is upgraded.
+
+- `(SELECT … ORDER BY a) LIMIT 1` loses its `ORDER BY`, and an outer `WITH` replaces an inner one.
+- `substring(s FOR 2 FROM 3)` swaps its arguments, and `float(10)` becomes a double.
+- `E'\xe4'` becomes a character, `N'a'` loses its type, and some long names are not cut.
+- The lexer is quadratic in a run of operator characters and in a string that continues on many lines: 1 MB of either took more than 15 s.
+
+## Plans
+
+- **Slots.** Each column and result has one slot for the whole statement, and a node emits a row by calling its consumer. A subquery's column is the expression that defines it, so Superset's wrapping subquery hides nothing from the optimizer. The cost is that grouping is checked after that substitution; see the differences below.
+- **Errors are panics** inside the engine, recovered at each entry point. That removes a check from every function, and a defect fails one statement instead of the gateway.
+- **Joins** hold the side with fewer key parts, and pass its keys to the other scan. There are no statistics.
+- **Partial groups** are keyed by everything of the scan that a key, a condition or a join reads. For a feeder's curve that would be meter and time, one group for each row. So the join divides its meters into classes with equal remaining columns, and scans each class without grouping by meter.
+
+## Measurements
+
+`go test ./internal/frontend/sql -run '^$' -bench Queries`: 20,000 meters, three servers. The servers and the engine shared three vCPUs of a machine with a load average of 60 to 150. These are single runs, so only the bytes and the large ratios are reliable. CPU is that of the engine and its client.
+
+| Change | Query | Before | After |
+| --- | --- | --- | --- |
+| A value has 32 bytes in four fields, instead of wrapping the 40-byte `schema.Value` (96bed0d5 has that, 59b01674 removes it) | `sum(kwh * volts)` in the engine, 1.9 million rows | 1,014 ms CPU | 489 ms; the same commit also skips the hash of a single group |
+| Groups that follow the key stream | Total of each meter | 38 ms CPU, 10.9 MB | 9 ms, 0.7 MB, with the smaller value |
+| `CASE` becomes one `FILTER` for each branch, instead of a group for each hour | Bill with a tariff in `CASE` | 384 ms | 56 ms |
+| Dense join keys become one range, and slices double | Gaps, a left join of every meter | 94 ms CPU, 39 MB | 63 ms, 15 MB |
+
+A prepared read of one row took 6 µs in the engine alone. Through a cluster it took 68 to 89 µs of CPU, where a native get took 38 to 64.
+
+Streaming matters more for memory than for time: a group takes about 200 bytes and 80 for each further aggregate, so a bill of 3 million meters would have exceeded the default budget.
+
+## What the comparison found
+
+The grammar in `generator_test.go` and about 200 handwritten edge cases found these differences, each now a line of `testdata`:
+
+- A lateral join dropped the outer columns that only `ON` read.
+- `date_part('epoch', interval)` rounds after each of four additions.
+- PostgreSQL does not evaluate the other arguments of a call with a NULL literal, so they cannot fail.
+- A cast of `ARRAY[…]` applies to each element, and `USING` prefers the left column even if that is a cast.
+
+These remain:
+
+- Some statements that PostgreSQL 15 rejects return the evident result: the syntax of later releases, an unused window with an unknown column, an ungrouped column of a subquery that is constant or equals a grouped one, and some malformed regular expressions.
+- An error in a value that the result does not need depends on the plan, as it does in PostgreSQL.
+- The servers do not tell an overflow of a sum of doubles from a stored `Infinity`, so an infinite partial sum is an error in both cases.
+- `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.
