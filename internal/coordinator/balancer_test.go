@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -310,5 +311,47 @@ func TestDisksOfUnequalSizeFillEvenly(t *testing.T) {
 		for _, server := range f.getStatus().Servers {
 			require.Equal(t, pb.DiskState_DISK_STATE_NORMAL, server.Server.DiskState, "%s has %d bytes free", server.Server.Name, server.DiskFreeBytes)
 		}
+	})
+}
+
+func TestRestoredTableIsEvenOnAllServers(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 12, func(t *testing.T, f *fixture) {
+		f.createPinningSnapshot()
+		f.startServers([]string{"server-4", "server-5", "server-6"})
+		time.Sleep(30 * time.Second)
+		require.NoError(t, f.client.Table("restored").RestoreSnapshot(t.Context(), snapshotName))
+		time.Sleep(30 * time.Second)
+		for _, name := range []string{tableName, "restored"} {
+			regions, err := f.client.Table(name).ListRegions(t.Context())
+			require.NoError(t, err)
+			counts := map[string]int{}
+			for _, region := range regions {
+				counts[region.Server]++
+			}
+			require.Equal(t, slices.Repeat([]int{2}, 6), slices.Collect(maps.Values(counts)), name)
+		}
+	})
+}
+
+func TestRegionsOfTheFirstServersSpreadOverTheLaterOnes(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 160, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.startServers([]string{"server-4", "server-5", "server-6", "server-7", "server-8"})
+		time.Sleep(2 * time.Minute)
+		moveCount := f.getLeaderCounters().MoveCount.Load()
+		time.Sleep(time.Minute)
+		require.Equal(t, moveCount, f.getLeaderCounters().MoveCount.Load())
+
+		// Its regions had only server-2 and server-3 as successors.
+		previousCounts, successorCount := f.countRegionsByServer(), 0
+		f.KillServer("server-1")
+		time.Sleep(3 * time.Second)
+		for name, count := range f.countRegionsByServer() {
+			if count > previousCounts[name] {
+				successorCount++
+			}
+		}
+		require.GreaterOrEqual(t, successorCount, 4)
+		f.requireRows()
 	})
 }
