@@ -1,0 +1,26 @@
+package mutants_test
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			"overload: work that has begun stops new work",
+			"base/admission/queue.go", "begun.isUrgent(now) &&", "false &&",
+			"base/admission", "OverloadKeepsGoodput",
+		},
+		{
+			"overload: a stall is no evidence of overload",
+			"base/admission/queue.go", "now.Sub(q.overloadStart) >= maxWait", "true",
+			"base/admission", "StallRefusesNoCall",
+		},
+		{
+			"overload: a canceled call that is reported as unsent is never sent",
+			"network/rpc/held_calls.go", "c.backlog.windows[WindowRow].queue.RemoveWaiter(waiter)", "_ = waiter",
+			"network/rpc", "CanceledHeldCall",
+		},
+		{
+			"overload: a batch does not start after its deadline",
+			"server/queue.go", "limiter.AcquireInTime(from.ctx, terms,", "limiter.AcquireInTime(from.ctx, admission.Terms{},",
+			"server", "ExpiredBatch",
+		},
+	}...)
+}
