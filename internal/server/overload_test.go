@@ -126,6 +126,33 @@ func TestOverloadedServerCompletesTheScansThatItBegins(t *testing.T) {
 	})
 }
 
+func TestLongScanDoesNotBeginWithAShortPageBehindABacklog(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		const limiterDelay = time.Second
+		f.putRows(300, string(make([]byte, 500)))
+		limiter, start := f.Servers[f.findOwner("row000")].GetScanLimiter(), time.Now()
+		for limiter.TryAcquire() {
+			time.AfterFunc(limiterDelay, limiter.Release)
+		}
+		var counts sync.WaitGroup
+		defer counts.Wait()
+		for range 40 {
+			counts.Go(func() {
+				_, err := f.table.Count(t.Context(), client.Range{})
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(limiterDelay / 10)
+		table := f.OpenClient().Table(tableName)
+		for _, end := range []string{"row020", "row300"} {
+			for _, err := range table.Scan(t.Context(), client.Range{End: []byte(end)}, client.ScanOptions{}) {
+				require.NoError(t, err)
+				require.Equal(t, end == "row300", time.Since(start) >= limiterDelay, "scan up to %s", end)
+			}
+		}
+	})
+}
+
 func TestExpiredBatchDoesNotApplyLater(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		limiter := f.Servers[f.findOwner("a")].GetBatchLimiter()

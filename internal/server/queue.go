@@ -31,6 +31,12 @@ type requestQueue struct {
 	waitingBegunCount atomic.Int64
 }
 
+// hasBacklog reports whether many pages wait for the scan limiter.
+func (q *requestQueue) hasBacklog() bool {
+	const minBacklogCount = 32
+	return q.waitingCount.Load()+q.waitingBegunCount.Load() >= minBacklogCount
+}
+
 // runBoundedWait refuses to wait behind so many requests that they would fill the queue.
 func (s *Server) runBoundedWait(wait func()) error {
 	return s.runCountedWait(&s.queue.waitingCount, wait)

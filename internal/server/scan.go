@@ -68,7 +68,9 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 		if isOnlyPage && r.reducer == nil && (request.MaxRows < maxShortPageRows || bypassedRowCount.Load() < maxShortPageRows) {
 			var trailer clientrpc.ScanTrailer
 			reply, trailer, err = r.scanShortPage(&view, reply, *request)
-			if err != nil || trailer.IsEnd || trailer.RowCount < maxShortPageRows {
+			// A client takes any page for the beginning of its scan, whose next pages then precede new scans.
+			mayContinue := request.MaxRows < maxShortPageRows || r.from.terms.HasBegun || !r.server.queue.hasBacklog()
+			if err != nil || trailer.IsEnd || trailer.RowCount < maxShortPageRows && mayContinue {
 				if bypassedRowCount.Add(int64(trailer.RowCount)); trailer.IsEnd || trailer.RowCount == request.MaxRows {
 					bypassedRowCount.Store(0)
 				}

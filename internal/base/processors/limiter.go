@@ -16,14 +16,17 @@ var backloggedLimiterCount atomic.Int64
 // Limiter limits one kind of bulk work to half of the processors. The Go scheduler
 // polls the network promptly only while a processor has nothing to run.
 type Limiter struct {
-	mutex        sync.Mutex
-	waiters      admission.Queue
-	runningCount int
-	hasBacklog   bool
+	mutex                           sync.Mutex
+	waiters                         admission.Queue
+	runningCount, extraQuarterCount int
+	hasBacklog                      bool
 }
 
 // NewLimiter returns an idle limiter.
 func NewLimiter() *Limiter { return &Limiter{} }
+
+// NewWideLimiter returns an idle limiter for three quarters of the processors.
+func NewWideLimiter() *Limiter { return &Limiter{extraQuarterCount: 1} }
 
 // Acquire waits for a slot. keys are those of admission.Queue.AddWaiter.
 func (l *Limiter) Acquire(keys ...any) {
@@ -99,4 +102,6 @@ func (l *Limiter) admitWaiters() {
 	}
 }
 
-func (l *Limiter) hasFreeSlot() bool { return l.runningCount < max(1, runtime.GOMAXPROCS(0)/2) }
+func (l *Limiter) hasFreeSlot() bool {
+	return l.runningCount < max(1, runtime.GOMAXPROCS(0)*(2+l.extraQuarterCount)/4)
+}
