@@ -82,14 +82,14 @@ func (c *Coordinator) handleListFileReferences(ctx context.Context, request *pb.
 	if queryCluster(c.tracker, func(c clusterView) bool { return c.Servers[request.ServerId] == nil }) {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "coordinator %s has no record of server %d", c.config.Name, request.ServerId)
 	}
-	files := queryCluster(c.tracker, func(c clusterView) []*pb.StoredFile { return c.listFiles(request.ServerId) })
+	manifests := queryCluster(c.tracker, func(c clusterView) []*pb.Manifest { return c.listManifestsOfHolder(request.ServerId) })
 	// With a damaged database, this member may have refused a commit that the others applied.
 	if member, hasGate := c.config.Metastore.(gatedMember); hasGate {
 		if err := member.VerifyDatabase(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return &pb.ListFileReferencesResponse{Files: files}, nil
+	return &pb.ListFileReferencesResponse{Files: listHeldFiles(manifests, request.ServerId)}, nil
 }
 
 // getOwnStatus serves noderpc.GetOwnStatus.

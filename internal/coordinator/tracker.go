@@ -124,21 +124,31 @@ func (t *tracker) listOwnedRegions(incarnation uint64) (regions []metastore.Regi
 }
 
 // listFiles returns each distinct file that the regions and the snapshots place on serverID.
-func (c clusterView) listFiles(serverID uint64) (files []*pb.StoredFile) {
+func (c clusterView) listFiles(serverID uint64) []*pb.StoredFile {
+	return listHeldFiles(c.listManifestsOfHolder(serverID), serverID)
+}
+
+// listManifestsOfHolder returns those of the regions and of the snapshot parts with a file on serverID.
+func (c clusterView) listManifestsOfHolder(serverID uint64) (manifests []*pb.Manifest) {
+	for regionID := range c.regionsByHolder[serverID] {
+		manifests = append(manifests, c.Regions[regionID].Manifest)
+	}
+	for partID := range c.partsByHolder[serverID] {
+		manifests = append(manifests, c.Parts[partID].Manifest)
+	}
+	return manifests
+}
+
+// listHeldFiles may visit millions of references, and needs no lock.
+func listHeldFiles(manifests []*pb.Manifest, serverID uint64) (files []*pb.StoredFile) {
 	isListed := map[fileID]bool{}
-	addFiles := func(manifest *pb.Manifest) {
+	for _, manifest := range manifests {
 		for _, reference := range manifest.ListAllFiles() {
 			if file := reference.File; slices.Contains(file.ReplicaServerIds, serverID) && !isListed[getFileID(file)] {
 				isListed[getFileID(file)] = true
 				files = append(files, file)
 			}
 		}
-	}
-	for regionID := range c.regionsByHolder[serverID] {
-		addFiles(c.Regions[regionID].Manifest)
-	}
-	for partID := range c.partsByHolder[serverID] {
-		addFiles(c.Parts[partID].Manifest)
 	}
 	return files
 }

@@ -18,8 +18,9 @@ import (
 const (
 	// callTimeout bounds a call that a working coordinator answers at once.
 	callTimeout = time.Second
-	// listTimeout bounds one ListFileReferences call.
-	listTimeout = 5 * time.Second
+	// listTimeout bounds one attempt of a listing. That of ListFileReferences doubles after a failure,
+	// because the reply may wait for a scan of the whole metastore.
+	listTimeout, maxListTimeout = 5 * time.Second, 80 * time.Second
 	// suspicionDuration is how long a coordinator that failed is chosen last.
 	suspicionDuration = 10 * time.Second
 	retryDelay        = 50 * time.Millisecond
@@ -46,6 +47,8 @@ type Client struct {
 	preferredIndex atomic.Int64
 	// attemptTimeout is the time.Duration of CallPreferred.
 	attemptTimeout atomic.Int64
+	// referenceTimeout is zero, or the time.Duration of ListFileReferences.
+	referenceTimeout atomic.Int64
 }
 
 // NewClient returns a client of the coordinators whose current peer addresses
@@ -67,7 +70,13 @@ func (c *Client) GetCatalogVersion(ctx context.Context) (int64, error) {
 // ListFileReferences returns the files that the manifests place on serverID, at
 // one revision that is not older than the call.
 func (c *Client) ListFileReferences(ctx context.Context, serverID uint64) ([]*pb.StoredFile, error) {
-	response, err := callAny(ctx, c, listTimeout, ListFileReferences, &pb.ListFileReferencesRequest{ServerId: serverID})
+	timeout, start := max(time.Duration(c.referenceTimeout.Load()), listTimeout), time.Now()
+	response, err := callAny(ctx, c, timeout, ListFileReferences, &pb.ListFileReferencesRequest{ServerId: serverID})
+	if elapsed := time.Since(start); err != nil && elapsed >= timeout {
+		c.referenceTimeout.Store(int64(min(2*timeout, maxListTimeout)))
+	} else if err == nil && elapsed < timeout/4 {
+		c.referenceTimeout.Store(int64(timeout / 2))
+	}
 	return response.GetFiles(), err
 }
 

@@ -168,3 +168,18 @@ func TestHedgeAvoidsTheSilentCoordinatorAfterThePreferenceHasChanged(t *testing.
 		require.Equal(t, minAttemptTimeout/hedgeDivisor, time.Since(start))
 	})
 }
+
+func TestSlowListingOfFileReferencesSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := startCoordinators(t, func(_ string, server *rpc.Server) {
+			ListFileReferences.Handle(server, func(ctx context.Context, _ *pb.ListFileReferencesRequest) (*pb.ListFileReferencesResponse, error) {
+				clock.Sleep(ctx, 3*listTimeout)
+				return &pb.ListFileReferencesResponse{}, ctx.Err()
+			})
+		})
+		for attemptIndex := range 5 {
+			_, err := client.ListFileReferences(t.Context(), 1)
+			require.Equal(t, attemptIndex >= 2, err == nil, "attemptIndex=%d, error=%v", attemptIndex, err)
+		}
+	})
+}

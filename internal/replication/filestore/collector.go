@@ -21,6 +21,8 @@ const (
 	// listings a second, whatever the size of the cluster.
 	collectionIntervalPerServer = 200 * time.Millisecond
 	metastoreTimeout            = 10 * time.Second
+	// listingTimeout covers an attempt at each coordinator of a large metastore.
+	listingTimeout = 5 * time.Minute
 )
 
 func (s *Store) runCollector() {
@@ -83,7 +85,7 @@ func (s *Store) collectGarbage(ctx context.Context) error {
 	}
 	candidates = s.removeCandidatesWithIntents(ctx, candidates)
 
-	listContext, cancel := context.WithTimeout(ctx, metastoreTimeout)
+	listContext, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
 	files, err := s.config.ListReferences(listContext, s.config.ServerID)
 	if err != nil {

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -112,6 +113,21 @@ func (r *Repairer) countIntactCopies(known *inventory, file *pb.StoredFile) int 
 	})
 }
 
+// newCopyCounter returns countIntactCopies for consecutive files, most of which have the same holders.
+func (r *Repairer) newCopyCounter(known *inventory) func(*pb.StoredFile) int {
+	var holderIDs []uint64
+	var copyCount int
+	return func(file *pb.StoredFile) int {
+		if slices.ContainsFunc(file.ReplicaServerIds, func(serverID uint64) bool { return known.isMissing(serverID, file) }) {
+			return r.countIntactCopies(known, file)
+		}
+		if !slices.Equal(holderIDs, file.ReplicaServerIds) {
+			holderIDs, copyCount = file.ReplicaServerIds, r.countIntactCopies(known, file)
+		}
+		return copyCount
+	}
+}
+
 // CountUnderReplicatedFiles returns the number of files in manifest that are
 // not known to be intact on three machines. It performs no I/O.
 func (r *Repairer) CountUnderReplicatedFiles(manifest *pb.Manifest) (fileCount uint64) {
@@ -119,8 +135,9 @@ func (r *Repairer) CountUnderReplicatedFiles(manifest *pb.Manifest) (fileCount u
 	if !known.regionIDs[manifest.RegionId] {
 		syncutil.SendSignal(r.inventoryRequests)
 	}
+	countCopies := r.newCopyCounter(known)
 	for _, reference := range manifest.ListAllFiles() {
-		if r.countIntactCopies(known, reference.File) < placement.ReplicaCount {
+		if countCopies(reference.File) < placement.ReplicaCount {
 			fileCount++
 		}
 	}

@@ -113,10 +113,10 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Region, isExcluded func(serverID uint64) bool) *plan {
 	manifest, ownerID := region.GetManifest(), r.store.config.ServerID
 	p := &plan{region: region, manifest: manifest, minCopyCount: placement.ReplicaCount}
-	knownIDs := manifest.ReplicaServerIds
+	knownIDs, countCopies := manifest.ReplicaServerIds, r.newCopyCounter(known)
 	for _, reference := range manifest.ListAllFiles() {
 		knownIDs = joinServerIDs(knownIDs, reference.File.ReplicaServerIds)
-		p.minCopyCount = min(p.minCopyCount, r.countIntactCopies(known, reference.File))
+		p.minCopyCount = min(p.minCopyCount, countCopies(reference.File))
 	}
 	request := placement.Request{OwnerID: ownerID, CurrentIDs: knownIDs, IsExcluded: isExcluded, Seed: placement.HashID(manifest.RegionId)}
 	targetIDs := ring.PlaceReplicas(request).ServerIDs

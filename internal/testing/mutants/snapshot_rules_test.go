@@ -10,7 +10,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"the files of a snapshot are not collected",
-		"coordinator/tracker.go", "addFiles(c.Parts[partID].Manifest)", "_ = partID",
+		"coordinator/tracker.go", "manifests = append(manifests, c.Parts[partID].Manifest)", "_ = partID",
 		"coordinator", "SnapshotOutlivesItsTable",
 	},
 	{
