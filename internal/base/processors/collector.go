@@ -8,6 +8,9 @@ import (
 const (
 	// The runtime starts a collection after at least 70% of the growth from the live heap to its goal.
 	earlyGrowthPercent = 65
+	// It starts that early only if the heap would grow by the rest during the collection. maxUnusedBytes
+	// is far above that growth, and a large heap is collected a third less often.
+	maxUnusedBytes = 256 << 20
 	// A heap with less room than minHeadroomBytes is collected too often for samples to follow.
 	minHeadroomBytes = 32 << 20
 	// A quarter of the processors mark without serving requests.
@@ -29,5 +32,6 @@ func CollectGarbage(maxCount int) {
 }
 
 func isCollectionDue(liveBytes, heapBytes, goalBytes uint64) bool {
-	return goalBytes >= liveBytes+minHeadroomBytes && heapBytes >= liveBytes+(goalBytes-liveBytes)/100*earlyGrowthPercent
+	return goalBytes >= liveBytes+minHeadroomBytes && heapBytes >= liveBytes+(goalBytes-liveBytes)/100*earlyGrowthPercent &&
+		heapBytes+maxUnusedBytes >= goalBytes
 }

@@ -135,9 +135,11 @@ func TestCountFollowsChangedMinimum(t *testing.T) {
 }
 
 func TestCollectionIsDueBeforeTheRuntimeStartsOne(t *testing.T) {
-	const liveBytes, goalBytes = 1000 << 20, 2000 << 20
-	require.False(t, isCollectionDue(liveBytes, 1600<<20, goalBytes))
-	require.True(t, isCollectionDue(liveBytes, 1690<<20, goalBytes))
+	const liveBytes, goalBytes = 500 << 20, 1000 << 20
+	require.False(t, isCollectionDue(liveBytes, 800<<20, goalBytes))
+	require.True(t, isCollectionDue(liveBytes, 845<<20, goalBytes))
+	require.False(t, isCollectionDue(3000<<20, 5700<<20, 6000<<20), "a large heap uses most of its headroom")
+	require.True(t, isCollectionDue(3000<<20, 5750<<20, 6000<<20))
 	require.False(t, isCollectionDue(4<<20, 8<<20, 8<<20), "a small heap is left to the runtime")
 	require.False(t, isCollectionDue(liveBytes, goalBytes, liveBytes/2), "so is one above the memory limit")
 }
