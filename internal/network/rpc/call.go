@@ -121,13 +121,26 @@ func (c *Call) Detach() Responder {
 // RunAsync answers the call with the result of handler. Such calls are bounded by
 // count, so that long polls take no memory from other requests.
 func (c *Call) RunAsync(handler AsyncHandler) {
+	c.runAsync(func(ctx context.Context, payload []byte, responder Responder) {
+		if reply, err := handler(ctx, payload); err != nil {
+			responder.ReplyError(err)
+		} else {
+			responder.Reply(reply)
+		}
+	})
+}
+
+// respondingHandler is an AsyncHandler that answers by itself, and can reuse its reply's memory afterwards.
+type respondingHandler func(ctx context.Context, payload []byte, responder Responder)
+
+func (c *Call) runAsync(handler respondingHandler) {
 	server := c.conn.server
 	c.startHandler(c.GetConnectionContext(), handler, &server.asyncCallCount, server.budget.MaxConnectionCount)
 }
 
 // runPoll is RunAsync that ends the context of the connection's previous poll, because a caller
 // cannot cancel one. Polls have their own bound, which leaves room for those that are ending.
-func (c *Call) runPoll(handler AsyncHandler) {
+func (c *Call) runPoll(handler respondingHandler) {
 	if c.conn.cancelPoll != nil {
 		c.conn.cancelPoll()
 	}
@@ -136,7 +149,7 @@ func (c *Call) runPoll(handler AsyncHandler) {
 	c.startHandler(ctx, handler, &c.conn.server.pollCount, 2*c.conn.server.budget.MaxConnectionCount)
 }
 
-func (c *Call) startHandler(ctx context.Context, handler AsyncHandler, callCount *atomic.Int64, limit int) {
+func (c *Call) startHandler(ctx context.Context, handler respondingHandler, callCount *atomic.Int64, limit int) {
 	server := c.conn.server
 	if callCount.Load() >= int64(limit) {
 		c.ReplyError(Errorf(CodeOverloaded, "the port has %d calls in progress", limit))
@@ -162,11 +175,7 @@ func (c *Call) startHandler(ctx context.Context, handler AsyncHandler, callCount
 		if isPooled {
 			defer payload.returnToPool()
 		}
-		if reply, err := handler(ctx, payload.data); err != nil {
-			responder.ReplyError(err)
-		} else {
-			responder.Reply(reply)
-		}
+		handler(ctx, payload.data, responder)
 	})
 }
 

@@ -70,9 +70,15 @@ func (c *Client) GetProgress() Progress {
 
 // Call sends a request and returns a reply that the caller owns. The deadline
 // of ctx travels with the request.
-func (c *Client) Call(ctx context.Context, method Method, payload []byte) ([]byte, error) {
+func (c *Client) Call(ctx context.Context, method Method, payload []byte) (reply []byte, err error) {
+	err = c.awaitReply(ctx, method, payload, func(payload []byte) { reply = slices.Clone(payload) })
+	return reply, err
+}
+
+// awaitReply is Call that passes a successful reply to copyReply, which must not retain it.
+func (c *Client) awaitReply(ctx context.Context, method Method, payload []byte, copyReply func([]byte)) error {
 	if err := ctx.Err(); err != nil {
-		return nil, c.newContextError(err, false)
+		return c.newContextError(err, false)
 	}
 	request := header{kind: uint8(method)}
 	if deadline, ok := ctx.Deadline(); ok {
@@ -81,22 +87,22 @@ func (c *Client) Call(ctx context.Context, method Method, payload []byte) ([]byt
 			request.timeoutMilliseconds = uint32(milliseconds)
 		}
 	}
-	var reply []byte
 	done := make(chan error, 1)
 	pending := c.sendRequest(request, nil, payload, func(payload []byte, err error) {
-		reply = slices.Clone(payload)
+		if err == nil {
+			copyReply(payload)
+		}
 		done <- err
 	})
 	select {
 	case err := <-done:
-		return reply, err
+		return err
 	case <-ctx.Done():
 	}
 	if canceled, sent := pending.CancelCall(); canceled {
-		return nil, c.newContextError(ctx.Err(), sent)
+		return c.newContextError(ctx.Err(), sent)
 	}
-	err := <-done
-	return reply, err
+	return <-done
 }
 
 // Send copies a request and returns without blocking. Unless the call is

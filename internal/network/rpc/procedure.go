@@ -18,6 +18,8 @@ type Procedure[Request, Response proto.Message] struct {
 	BorrowedField protoreflect.Name
 	// IsPoll makes a call end the context of the previous poll on its connection.
 	IsPoll bool
+	// Recycle, if set, receives each response of the handler once it is encoded.
+	Recycle func(Request, Response)
 }
 
 // Call invokes the procedure on the peer of client.
@@ -28,11 +30,15 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 	if err != nil {
 		return response, Errorf(CodeInvalid, "encode %T: %w", request, err)
 	}
-	payload, err = client.Call(ctx, p.Method, payload)
-	if err != nil {
+	var reply *buffer
+	if err := client.awaitReply(ctx, p.Method, payload, func(payload []byte) {
+		reply = acquireBuffer(len(payload))
+		reply.data = append(reply.data, payload...)
+	}); err != nil {
 		return response, err
 	}
-	return decodeMessage[Response](payload)
+	defer reply.returnToPool()
+	return decodeMessage[Response](reply.data)
 }
 
 // Send is Call with the rules of [Client.Send]. It saves a goroutine for a long wait.
@@ -54,16 +60,21 @@ func (p Procedure[Request, Response]) Send(client *Client, request Request, onRe
 
 // Handle serves the procedure. Each call runs as an AsyncHandler.
 func (p Procedure[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
-	serveCall := func(ctx context.Context, payload []byte) ([]byte, error) {
+	serveCall := func(ctx context.Context, payload []byte, responder Responder) {
 		request, err := p.decodeRequest(payload)
 		if err != nil {
-			return nil, Errorf(CodeInvalid, "method %d: %w", p.Method, err)
+			responder.ReplyError(Errorf(CodeInvalid, "method %d: %w", p.Method, err))
+			return
 		}
 		response, err := handler(ctx, request)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			err = sendResponse(responder, response)
 		}
-		return proto.Marshal(response)
+		if err != nil {
+			responder.ReplyError(err)
+		} else if p.Recycle != nil {
+			p.Recycle(request, response)
+		}
 	}
 	server.Handle(p.Method, func(call *Call) {
 		var request Request
@@ -72,9 +83,19 @@ func (p Procedure[Request, Response]) Handle(server *Server, handler func(contex
 		} else if p.IsPoll {
 			call.runPoll(serveCall)
 		} else {
-			call.RunAsync(serveCall)
+			call.runAsync(serveCall)
 		}
 	})
+}
+
+func sendResponse(responder Responder, response proto.Message) error {
+	encoded := acquireBuffer(proto.Size(response))
+	defer encoded.returnToPool()
+	payload, err := proto.MarshalOptions{}.MarshalAppend(encoded.data, response)
+	if err == nil {
+		responder.Reply(payload)
+	}
+	return err
 }
 
 func (p Procedure[Request, Response]) decodeRequest(payload []byte) (request Request, err error) {

@@ -52,7 +52,8 @@ func SendAppend(client *rpc.Client, frame []byte, onReply func(payload []byte, e
 
 // CallAppend returns when the store behind client has synced request.Records.
 func CallAppend(ctx context.Context, client *rpc.Client, request AppendRequest) error {
-	frame := append(make([]byte, AppendHeaderBytes, AppendHeaderBytes+len(request.Records)), request.Records...)
+	frame := append(acquireChunkBuffer(AppendHeaderBytes + len(request.Records))[:AppendHeaderBytes], request.Records...)
+	defer releaseChunkBuffer(frame)
 	request.PutHeader(frame)
 	_, err := client.Call(ctx, rpc.MethodAppendLog, frame)
 	return err
@@ -80,7 +81,11 @@ func ReadLog(ctx context.Context, client *rpc.Client, request *pb.ReadLogRequest
 func (s *Store) Register(server *rpc.Server) {
 	server.Handle(rpc.MethodAppendLog, s.handleAppend)
 	inspectProcedure{Method: rpc.MethodInspectLog}.Handle(server, s.handleInspect)
-	readProcedure{Method: rpc.MethodReadLog}.Handle(server, s.handleRead)
+	readProcedure{Method: rpc.MethodReadLog, Recycle: func(request *pb.ReadLogRequest, response *pb.ReadLogResponse) {
+		if request.Filter == nil {
+			releaseChunkBuffer(response.Records)
+		}
+	}}.Handle(server, s.handleRead)
 }
 
 func (s *Store) handleAppend(call *rpc.Call) {
@@ -129,10 +134,9 @@ func (s *Store) handleRead(ctx context.Context, request *pb.ReadLogRequest) (*pb
 	if span.Start >= span.End {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read log %d: range [%d, %d) is empty", request.Incarnation, span.Start, span.End)
 	}
-	read := func() ([]byte, error) { return s.readChunk(request.Incarnation, span) }
 	if request.Filter == nil {
-		records, err := read()
+		records, err := s.readChunkInto(acquireChunkBuffer(getChunkCapacity(span)), request.Incarnation, span)
 		return &pb.ReadLogResponse{Records: records, NextPosition: span.Start + uint64(len(records))}, err
 	}
-	return s.chunks.SelectRecords(ctx, request, read)
+	return s.chunks.SelectRecords(ctx, request, func() ([]byte, error) { return s.readChunk(request.Incarnation, span) })
 }
