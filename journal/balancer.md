@@ -65,11 +65,13 @@ A move copies whole files, so 59 parts would each copy their parent three times.
 | Each server on one to three of its copysets | 1.93 to 2.32 | 24 to 100 |
 | After the balancer has moved 56 to 59% of those regions | 1.35 | 0 |
 
-Real processes ran on twelve cores that other work saturated, so their latencies mean little.
+Unless stated, real processes ran on twelve cores that other work saturated, so their latencies mean little.
 
 | Case | Result |
 | --- | --- |
 | 30,000 rows a second into a new table, 60 servers; two runs | One split at 3.3 and 5.1 s; 59 moves, the last at 10.2 and 14.2 s; no failed request |
+| A hot range in four servers at 75%, on an idle machine; three runs | Split after 5.8 to 6.0 s, moved after 6.6 to 8.5 s. In two runs 0 and 4,057 counts failed; before, 59,000 to 103,000. The capacity differed between the commits for another reason. |
+| A row that saturates its server, on an idle machine; three runs | Its server's other regions had left after 7.2 to 11.7 s; before, never. The longest get of the other rows rose from 45 to 183 ms to 840 to 980 ms, [at the split](#limits). |
 | Two servers join four, with three tables of 24 regions | Four of each table on each server within 15 s |
 | `kobalt-tenth`; two runs | No split and no move for load. One run moved four regions for the counts, half a minute after the crash. |
 
@@ -78,6 +80,7 @@ A pass over 100,000 regions on 120 or 1,000 servers takes 45 to 50 ms when the c
 ## Limits
 
 - With 1,000 servers, reports are 10 s apart, and relief takes five times as long.
+- The split of a row with 40,000 increments a second stalls its region for 0.6 to 1 s, probably because each part loads the request ids of the whole. Without the split, the region's other rows would stay on the saturated server.
 - A new leader has forgotten which servers were hot.
 - The work of log replicas is charged to nobody, and a get that reads the disk costs the same as any other.
 - Replicas do not move for the successors onto a disk that is 5% fuller than the emptiest, as in a rack with less space.

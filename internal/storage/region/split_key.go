@@ -57,7 +57,21 @@ func (r *Region) FindLoadSplitKeys(partCount int) (keys [][]byte, _ error) {
 		}
 		lowerWeight, lastPartIndex = lowerWeight+group.weight, partIndex
 	}
-	return slices.DeleteFunc(slices.CompactFunc(keys, bytes.Equal), func(key []byte) bool { return !isInnerKey(r.keys, key) || len(key) > row.MaxKeyBytes }), nil
+	return slices.DeleteFunc(slices.CompactFunc(keys, bytes.Equal), func(key []byte) bool {
+		// A part without requests and rows would remain for good, and its opening would prolong the pause.
+		return !isInnerKey(r.keys, key) || len(key) > row.MaxKeyBytes ||
+			bytes.Equal(key, groups[0].key) && r.isKnownEmpty(row.Range{Start: r.keys.Start, End: key}) ||
+			bytes.Compare(key, groups[len(groups)-1].key) > 0 && r.isKnownEmpty(row.Range{Start: key, End: r.keys.End})
+	}), nil
+}
+
+// isKnownEmpty reports whether one page of a scan shows that keys has no row.
+func (r *Region) isKnownEmpty(keys row.Range) bool {
+	view := r.AcquireView()
+	defer view.Release()
+	var page row.PageBuilder
+	_, isEnd, err := view.Scan(keys, false, ScanLimits{RowCount: 1}, &row.Selection{KeysOnly: true}, &page, true)
+	return err == nil && isEnd && page.GetRowCount() == 0
 }
 
 func isInnerKey(keys row.Range, key []byte) bool {

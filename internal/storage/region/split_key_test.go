@@ -74,6 +74,14 @@ func TestHotRowIsNamedAndSplitFromItsNeighbors(t *testing.T) {
 		require.Equal(h.t, formatKey(500), string(distribution.HottestKey))
 		require.InDelta(h.t, 0.8, distribution.HottestKeyShare, 0.1)
 		require.Equal(h.t, []string{formatKey(500), formatKey(500) + "\x00"}, h.findLoadSplitKeys(2))
+
+		// Without other requests, only a side with rows becomes a part.
+		h.putRows(500, 501, "v")
+		h.readKeys(2000, func(int) int { return 500 })
+		require.Empty(h.t, h.findLoadSplitKeys(2))
+		h.putRows(600, 601, "v")
+		h.readKeys(2000, func(int) int { return 500 })
+		require.Equal(h.t, []string{formatKey(500) + "\x00"}, h.findLoadSplitKeys(2))
 		time.Sleep(10 * time.Second)
 		require.Nil(h.t, h.region.GetReport().KeyDistribution)
 	})
