@@ -119,4 +119,25 @@ func BenchmarkSelect(b *testing.B) {
 	}
 }
 
+// BenchmarkSelectOneDay sums one day of each meter, with two weeks stored and with two years in monthly files.
+func BenchmarkSelectOneDay(b *testing.B) {
+	readings, err := schema.Parse(schema.Definition{Key: "{meter:10}#{time:unix}", Columns: "meter bigint, time timestamptz, a numeric", Family: "m"})
+	require.NoError(b, err)
+	for _, set := range []readingSet{{fileCount: 1, readingCount: 14 * 96}, {fileCount: 24, readingCount: 30 * 96}} {
+		set.meterCount, set.isDecimal = 100, true
+		b.Run(fmt.Sprint("days=", set.fileCount*set.readingCount/96), func(b *testing.B) {
+			files, page, end := set.newStore(b), new(row.PageBuilder), int64(firstReadingSeconds+900*set.fileCount*set.readingCount)*1e6
+			query := &aggregate.Select{
+				Schema: readings, Filter: aggregate.NewTimeFilter(1, row.TimeRange{Start: end - 86400e6, End: end}),
+				GroupKeys: []aggregate.Operand{{Column: 1}}, Aggregates: []aggregate.Aggregate{{Function: aggregate.FunctionSum, Column: 2}},
+			}
+			start, rowCount := getCPUTime(b), 0
+			for b.Loop() {
+				rowCount += files.runSelect(query, page)
+			}
+			b.ReportMetric(float64(getCPUTime(b)-start)/float64(rowCount), "ns/row")
+		})
+	}
+}
+
 var _ merge.SeekingReducer = (*aggregate.Reducer)(nil)

@@ -5,7 +5,7 @@ func init() { mutants = append(mutants, queryMutants...) }
 var queryMutants = []mutant{
 	{
 		"aggregate: partitions are disjoint",
-		"../client/aggregate_fetch.go", "Range{Start: partition.End, End: keys.End}", "Range{Start: partition.End[:len(partition.End)-1], End: keys.End}",
+		"../client/aggregate_fetch.go", "keys: partition}", "keys: Range{Start: partition.Start, End: keys.End}}",
 		"server", "AggregateReadsTheMergedRows",
 	},
 	{
