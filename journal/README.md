@@ -117,6 +117,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [The client's cost of a request, and of a late one](client-cost.md)
 - [The calm tail at ten times the load](calm-stalls.md)
 - [Aggregates and many ranges reuse the scan](queries.md)
+- [Schemas, and the servers' part of a query](typed-queries.md)
 
 ## Front ends
 
