@@ -33,6 +33,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Stored bytes: transposed blocks](stored-bytes.md)
 - [Columnar blocks and key runs](columnar-blocks.md)
 - [Runs, patches and time ranges in the merge](runs-and-patches.md)
+- [The speed of reads from columnar files](read-speed.md)
 - [Block cache: segments that the collector frees](block-cache.md)
 - [Choosing compactions](compaction-policy.md)
 - [Reads over a backlog of files](merged-backlog.md)

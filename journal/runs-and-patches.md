@@ -1,5 +1,7 @@
 # Runs and patches
 
+[Later work](read-speed.md) replaced the sections, and keeps most corrections within a run.
+
 **Decision.** One merge still decides every answer. Where one source has a run of rows in a [columnar block](columnar-blocks.md), the merge passes the block's range to the page or the reducer. A row that another source also has is a patch: it ends the run, and takes the ordinary path. A scan with a time range reads a source only where it can supply or hide a selected cell.
 
 ## Problem

@@ -56,9 +56,11 @@ type cellInput struct {
 	// codeBuffer and numberBuffer have the block's rows [decodedStart, decodedEnd).
 	codeBuffer, numberBuffer []int64
 	decodedStart, decodedEnd int
-	presentBuffer, text      []byte
-	dictionary               numberDictionary
-	exceptionalCodes         codeCache
+	// correctionCount is that of the vectors when the buffers were decoded.
+	correctionCount     int
+	presentBuffer, text []byte
+	dictionary          numberDictionary
+	exceptionalCodes    codeCache
 }
 
 func (c *cellInput) enterBlock(vectors *columnar.Vectors, blockNumber int) {
@@ -128,13 +130,13 @@ func (c *cellInput) loadVectors(vectors *columnar.Vectors, start, end, neededEnd
 		}
 		return
 	}
-	if end > c.decodedEnd {
-		c.decodedStart, c.decodedEnd = start, neededEnd
+	if end > c.decodedEnd || c.correctionCount != vectors.GetCorrectionCount() {
+		c.decodedStart, c.decodedEnd, c.correctionCount = start, neededEnd, vectors.GetCorrectionCount()
 		if c.codeBuffer = resizeSlice(c.codeBuffer, convertFlag(hasCodes)*(neededEnd-start)); hasCodes {
 			c.stored.DecodeCodes(start, c.codeBuffer)
 		}
 		if c.numberBuffer = resizeSlice(c.numberBuffer, convertFlag(hasNumbers)*(neededEnd-start)); hasNumbers {
-			c.stored.DecodeNumbers(start, c.numberBuffer)
+			vectors.DecodeNumbers(c.position, start, c.numberBuffer)
 		}
 	}
 	if hasCodes {

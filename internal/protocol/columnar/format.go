@@ -85,6 +85,21 @@ func (f Format) AppendValue(buffer []byte, number int64) []byte {
 	}
 }
 
+// parseValue is the inverse of AppendValue for integers and decimals.
+func (f Format) parseValue(value []byte) (number int64, isNumber bool) {
+	switch {
+	case f.Kind == KindInteger && len(value) == int(f.Length):
+		var word [8]byte
+		copy(word[8-len(value):], value)
+		return int64(binary.BigEndian.Uint64(word[:])), true
+	case f.Kind == KindDecimal:
+		if number, shape := parseDecimal(value); f.hasShape(shape) {
+			return number * powersOfTen[f.Scale-shape.scale], true
+		}
+	}
+	return 0, false
+}
+
 func (f Format) appendInteger(buffer []byte, number int64) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(number)<<((64-8*f.Length)&63))[:len(buffer)+int(f.Length)]
 }

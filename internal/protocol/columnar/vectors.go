@@ -15,11 +15,18 @@ type Vectors struct {
 	ColumnSet uint64
 	// codes and numbers have an element for each of Block.Columns, which is empty until it is decoded.
 	codes, numbers [][]int64
+	corrections    []correction
+}
+
+// correction replaces the number of the row at index in the column at position.
+type correction struct {
+	index, position int32
+	number          int64
 }
 
 // Reset selects columnSet of block. The result is valid until the block's next Reset.
 func (v *Vectors) Reset(block *Block, columnSet uint64) {
-	v.Block, v.ColumnSet = block, columnSet
+	v.Block, v.ColumnSet, v.corrections = block, columnSet, v.corrections[:0]
 	v.codes, v.numbers = resizeSlice(v.codes, len(block.Columns)), resizeSlice(v.numbers, len(block.Columns))
 	for position := range block.Columns {
 		v.codes[position], v.numbers[position] = v.codes[position][:0], v.numbers[position][:0]
@@ -49,13 +56,56 @@ func (v *Vectors) GetCodes(position int) []int64 {
 	return v.codes[position]
 }
 
-// GetNumbers returns the number of each row in the column at position, as Column.DecodeNumbers does.
+// GetNumbers returns the number of each row in the column at position, as DecodeNumbers does.
 func (v *Vectors) GetNumbers(position int) []int64 {
 	if len(v.numbers[position]) == 0 {
 		v.numbers[position] = resizeSlice(v.numbers[position], v.Block.count)
-		v.Block.Columns[position].DecodeNumbers(0, v.numbers[position])
+		v.DecodeNumbers(position, 0, v.numbers[position])
 	}
 	return v.numbers[position]
+}
+
+// DecodeNumbers is Column.DecodeNumbers for the column at position, with the corrections of CorrectRow.
+func (v *Vectors) DecodeNumbers(position, start int, output []int64) {
+	v.Block.Columns[position].DecodeNumbers(start, output)
+	for _, next := range v.corrections {
+		if index := int(next.index) - start; int(next.position) == position && uint(index) < uint(len(output)) {
+			output[index] = next.number
+		}
+	}
+}
+
+// GetCorrectionCount returns the number of replaced numbers. When it grows, earlier results of DecodeNumbers are outdated.
+func (v *Vectors) GetCorrectionCount() int { return len(v.corrections) }
+
+// CorrectRow replaces numbers of the row at index by the cells in data, which is a row.Row.Data with one version of each column
+// and one timestamp. positions has the position of each leading cell's column, or -1 to omit it. Unless
+// each old and new value is a number of its column, it changes nothing and reports false.
+func (v *Vectors) CorrectRow(index int, data []byte, positions []int) bool {
+	previousCount := len(v.corrections)
+	for _, position := range positions {
+		if len(data) == 0 || data[0]&(0x80|cellHasOffset|cellHasOlderVersion) != 0 || int(data[0]>>cellFlagBits) >= len(data) {
+			v.corrections = v.corrections[:previousCount]
+			return false
+		}
+		value := data[1:][:data[0]>>cellFlagBits]
+		if data = data[1+len(value):]; position < 0 {
+			continue
+		}
+		column := &v.Block.Columns[position]
+		number, isNumber := column.parseValue(value)
+		if !isNumber || column.codes.get(v.Block.data, index) != CodeNumber {
+			v.corrections = v.corrections[:previousCount]
+			return false
+		}
+		v.corrections = append(v.corrections, correction{int32(index), int32(position), number})
+	}
+	for _, added := range v.corrections[previousCount:] {
+		if numbers := v.numbers[added.position]; len(numbers) > 0 {
+			numbers[index] = added.number
+		}
+	}
+	return true
 }
 
 // AppendFirstValue appends the value of the first selected cell of the plain row at index.
@@ -72,7 +122,7 @@ func (v *Vectors) AppendFirstValue(buffer []byte, index int) []byte {
 	return buffer
 }
 
-// DecodeDelta is Block.DecodeDelta, but may omit the cells that are not selected.
+// DecodeDelta is Block.DecodeDelta, but may omit the cells that are not selected. It has no corrections.
 func (v *Vectors) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
 	b := v.Block
 	state := b.GetState(index)

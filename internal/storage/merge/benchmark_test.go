@@ -190,6 +190,9 @@ func BenchmarkReadings(b *testing.B) {
 			measure("last hour", &row.Selection{TimeRange: row.TimeRange{Start: (lastSeconds - 3600) * 1e6}}, nil, false)
 			b.Run("newest", func(b *testing.B) { files.measureShortScans(b, set.meterCount, 1, true) })
 			b.Run("96 rows", func(b *testing.B) { files.measureShortScans(b, set.meterCount, 96, false) })
+			files.permitsSeries = true
+			b.Run("96 remote", func(b *testing.B) { files.measureShortScans(b, set.meterCount, 96, false) })
+			files.permitsSeries = false
 		})
 	}
 }
@@ -214,7 +217,7 @@ func (s *store) measurePageDecoding(b *testing.B, page *row.PageBuilder) {
 
 // measureShortScans reports the CPU time for each row of scans from the start of a random meter, or in reverse from its end.
 func (s *store) measureShortScans(b *testing.B, meterCount, rowCount int, reverse bool) {
-	var page row.PageBuilder
+	page := row.PageBuilder{PermitsSeries: s.permitsSeries}
 	query, ranges := s.newQuery(nil), make([]row.Range, meterCount)
 	for meter := range ranges {
 		ranges[meter] = row.NewPrefixRange(formatReadingKey(meter, 0)[:11])

@@ -10,6 +10,7 @@ import (
 // RunReducer is a row.Reducer that also takes rows as vectors.
 type RunReducer interface {
 	// ReduceRun is ReduceRow for the rows [start, end) of a block. They are plain, and each has a selected cell.
+	// Their numbers must be read through vectors, which has the corrections of newer sources.
 	ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end int) []byte
 }
 
@@ -31,7 +32,11 @@ func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
 	current.planBlock(&r.combiner)
 	index, previousSize := current.index, page.GetSize()
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, previousSize+min(limits.Bytes, maxRunBytes)
-	for restCount := m.measureBlockRun(); restCount > 0 && page.GetRowCount() < endRowCount && page.GetSize() < endSize && limits.DeltaCount > 0; {
+	restCount, correctionCount := m.measureBlockRun(), 0
+	if r.runReducer != nil {
+		restCount, correctionCount = r.extendRun(restCount, limits.RowCount)
+	}
+	for restCount > 0 && page.GetRowCount() < endRowCount && page.GetSize() < endSize && limits.DeltaCount > 0 {
 		verdict, rowCount := current.measureVerdict(index, m.step, restCount)
 		switch verdict {
 		case verdictSelected:
@@ -52,6 +57,17 @@ func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
 	}
 	r.lastKey = current.block.AppendKey(r.lastKey[:0], index-m.step)
 	m.key = r.lastKey
+	err := r.leaveRun((index-current.index)*m.step, page)
+	if err == nil && correctionCount > 0 {
+		m.stats.SkippedCount += correctionCount
+		err = m.advanceWinner(correctionCount)
+	}
+	return err
+}
+
+// leaveRun moves the winner past rowCount rows of its block.
+func (r *Reader) leaveRun(rowCount int, page *row.PageBuilder) error {
+	m := &r.merger
 	if r.seekingReducer != nil { // The next block would be loaded only to be left.
 		if boundary, _ := r.seekingReducer.GetSeekKey(); len(boundary) > 0 && !m.hasReached(m.key, boundary) {
 			m.hasSkipped = true
@@ -59,7 +75,7 @@ func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
 			return m.skipWinner(boundary)
 		}
 	}
-	return m.advanceInBlock((index - current.index) * m.step)
+	return m.advanceInBlock(rowCount)
 }
 
 // getRunBoundary returns the boundary of the keys that precede every other cursor and nextBoundary.

@@ -20,7 +20,7 @@ func TestReducerGetsRowsBetweenPatchesAsRuns(t *testing.T) {
 	files := (&readingSet{meterCount: 10, fileCount: 2, readingCount: 1000, correctedPercent: 1}).newStore(t)
 	result := files.aggregateRows(aggregate.Query{}, row.Range{}, merge.Limits{}, &row.Selection{KeysOnly: true})
 	require.Equal(t, 20_000, result.validRowCount)
-	require.Greater(t, result.runRowCount, 19_000)
+	require.Greater(t, result.runRowCount, 19_900, "a run has the corrected rows too")
 }
 
 func TestSeriesExpandToThePlainPageAroundLargeRows(t *testing.T) {

@@ -8,6 +8,7 @@
 //	merger.go, open.go, cursor.go       the merge
 //	queue.go, sort_key.go               the order of its cursors
 //	block_cursor.go, block_run.go       runs of a columnar block, between patches
+//	corrections.go                      patches that a reducer gets within a run
 //	time_range.go                       the sources and blocks that a time range needs
 //	seek.go                             skipping the keys that a reducer does not need
 //	combiner.go                         versions, tombstones and the selection

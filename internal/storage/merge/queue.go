@@ -124,12 +124,14 @@ func (q *cursorQueue) selectFirst(a, b sortKey) sortKey {
 }
 
 // getRunnerUpKey returns the first key of the cursors other than the winner, or nil.
-func (q *cursorQueue) getRunnerUpKey() []byte {
+func (q *cursorQueue) getRunnerUpKey() []byte { return q.getKey(q.findRunnerUp()) }
+
+func (q *cursorQueue) findRunnerUp() sortKey {
 	runnerUp := maxSortKey
 	for node := q.getLeaf(q.winnerIndex); node > 1; node /= 2 {
 		runnerUp = q.selectFirst(runnerUp, q.tree[node^1])
 	}
-	return q.getKey(runnerUp)
+	return runnerUp
 }
 
 // getKey returns the key that abbreviated stands for, or nil for an exhausted cursor.

@@ -83,6 +83,7 @@ type Reader struct {
 	// seekingReducer is nil, or that reducer.
 	seekingReducer  SeekingReducer
 	lastKey, layout []byte
+	correction      correctionPlan
 }
 
 func (r *Reader) setQuery(query *Query) {

@@ -15,31 +15,51 @@ import (
 
 // rangeReducer collects the rows of sorted, disjoint ranges, and seeks over the other keys.
 type rangeReducer struct {
-	ranges                  []row.Range
-	suffixes                columnar.SuffixRange
-	isReverse, omitsRows    bool
-	lastKey                 []byte
-	rows                    []string
-	receivedCount, endCount int
+	ranges                               []row.Range
+	suffixes                             columnar.SuffixRange
+	isReverse, omitsRows                 bool
+	lastKey                              []byte
+	rows                                 []string
+	receivedCount, runRowCount, endCount int
+}
+
+// formatValues omits the timestamps, which a run does not have.
+func formatValues(key string, cells []row.Cell) string {
+	for _, cell := range cells {
+		key += fmt.Sprintf(" %s:%s=%q", cell.Family, cell.Qualifier, cell.Value)
+	}
+	return key
 }
 
 func (r *rangeReducer) ReduceRow(buffer []byte, source *row.Row) []byte {
 	r.lastKey, r.receivedCount = append(r.lastKey[:0], source.Key...), r.receivedCount+1
 	if _, isNeeded := merge.SearchRanges(r.ranges, source.Key); isNeeded && !r.omitsRows {
 		cells, _ := source.AppendCells(nil)
-		r.rows = append(r.rows, formatRow(string(source.Key), cells))
+		r.rows = append(r.rows, formatValues(string(source.Key), cells))
 	}
 	return buffer
 }
 
 func (r *rangeReducer) ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end int) []byte {
-	if r.omitsRows {
+	if r.runRowCount += end - start; r.omitsRows {
 		r.lastKey, r.receivedCount = vectors.Block.AppendKey(r.lastKey[:0], end-1), r.receivedCount+end-start
 		return buffer
 	}
 	for index := start; index < end; index++ {
+		var builder row.Builder
+		for position, column := range vectors.IterateColumns() {
+			var number [1]int64
+			vectors.DecodeNumbers(position, index, number[:])
+			switch code := vectors.GetCodes(position)[index]; code {
+			case columnar.CodeAbsent:
+			case columnar.CodeNumber:
+				builder.AddCell(&row.Cell{Family: column.Family, Qualifier: column.Qualifier, Value: column.AppendValue(nil, number[0])})
+			default:
+				builder.AddCell(&row.Cell{Family: column.Family, Qualifier: column.Qualifier, Value: column.GetString(code)})
+			}
+		}
 		var delta row.Delta
-		vectors.DecodeDelta(nil, index, &delta)
+		builder.Build(vectors.Block.AppendKey(nil, index), &delta)
 		r.ReduceRow(nil, &delta.Row)
 	}
 	return buffer
@@ -79,18 +99,19 @@ func (s *store) scanRanges(reducer *rangeReducer, keys row.Range, limits merge.L
 // compareSeekingScan reads the same readings of each meter.
 func (g *seriesGenerator) compareSeekingScan() {
 	first, keys := g.IntN(g.readingCount), g.drawSeriesRange()
-	last := first + g.IntN(selectOne(&g.generator, 3, 100))
+	last := first + g.IntN(selectOne(&g.generator, 3, 100, 600))
 	reducer := rangeReducer{isReverse: g.IntN(3) == 0, endCount: selectOne(&g.generator, 0, 0, 7)}
 	if g.keyFormat != 3 && g.keyFormat != 2 && g.keyFormat != 0 && g.IntN(4) > 0 { // The suffixes of the other formats depend on more than the reading.
 		reducer.suffixes = columnar.NewSuffixRange([]byte(g.formatKey(0, first)), []byte(g.formatKey(0, last)))
 	}
-	selection := &row.Selection{TimeRange: g.drawSeriesSelection().TimeRange}
+	selection := g.drawSeriesSelection()
+	selection.KeysOnly = false
 	var expectedRows []string
 	for meter := range seriesMeterCount {
 		needed := newRange(g.formatKey(meter, first), g.formatKey(meter, last)+"\x00")
 		reducer.ranges = append(reducer.ranges, needed)
 		for _, expectedRow := range g.expected.Scan(needed.Intersect(keys), selection) {
-			expectedRows = append(expectedRows, formatRow(expectedRow.Key, expectedRow.Cells))
+			expectedRows = append(expectedRows, formatValues(expectedRow.Key, expectedRow.Cells))
 		}
 	}
 	if reducer.isReverse {

@@ -240,6 +240,56 @@ var scanMutants = []mutant{
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
+		"scan: correction, its key is the row's",
+		"storage/merge/corrections.go", " !bytes.Equal(r.lastKey, newer.batch.GetKey(entryIndex)) {", " false && bytes.Equal(nil, nil) {",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, no third source has its row",
+		"storage/merge/corrections.go", "end = min(end, m.findEndBeforeOthers(newer))", "_ = end",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, it is from a newer source",
+		"storage/merge/corrections.go", "newerIndex >= m.winnerIndex ||", "newerIndex >= len(m.cursors) ||",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, a complete one has every column",
+		"storage/merge/corrections.go", " || flags != 0 && plan.columnSet != current.vectors.ColumnSet", "",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, it has no tombstone",
+		"storage/merge/corrections.go", "flags&^byte(row.Complete) != 0 || flags != 0 &&", "flags&byte(row.Complete) != 0 &&",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, it is not older than the cell",
+		"storage/merge/corrections.go", " || newer.MinTimestamp < current.block.GetRowTimestamp(index)", "",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, it is not older than any cell",
+		"storage/merge/corrections.go", "row.Flags(current.block.GetState(index))&row.MultiTimestamp != 0 || ", "",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, it leaves no older version",
+		"storage/merge/corrections.go", "r.combiner.returnsOneVersion(rules)", "true",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, it is within the time range",
+		"storage/merge/corrections.go", " || r.combiner.selection.TimeRange.End != 0", "",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, a reducer decodes again after it",
+		"protocol/aggregate/cell_input.go", " || c.correctionCount != vectors.GetCorrectionCount()", "",
+		"protocol/aggregate", "SeesACorrection",
+	},
+	{
 		"scan: batch, a row with several timestamps keeps its columns",
 		"storage/sstable/row_window.go", " || row.Flags(source.GetState(0))&row.MultiTimestamp != 0", "",
 		"storage/merge", "PatchedSeries",
