@@ -28,6 +28,25 @@ The lower bound is the old fixed limit. On a machine that is always noisy the si
 
 In one local run with 6,250 reads a second, a wiped server's 415 MiB were restored in about 2 s. The get p99 was 5.3 ms in the worst of those seconds, and 2.1 to 2.6 ms before the fault.
 
+## Two hours
+
+Under the main job's full load, 12 peers [restored](four-terabytes.md#three-copies-again) 290 MB/s, near the budget's floor of 16 MiB/s each. So 4 TB would take 3.8 hours, or longer on noisier machines. The peers were not the limit; their budgets were.
+
+| Option | Assessment |
+| --- | --- |
+| More peers | Each further copyset is another triple of failures that loses data, and the rate would still have no bound. |
+| A floor from the owner's backlog | The receiver has a budget too, and knows no backlog. |
+| A floor from the bytes that each server stores (chosen) | It needs no message. Each of 12 peers sends and receives a twelfth in 100 minutes: 111 MB/s at 4 TB, and less than the ordinary floor up to 600 GB. |
+
+Four servers on four overloaded cores, with 1,000 gets a second and one wiped server, one run each. An uncommitted patch set the floor of 4 TB.
+
+| Floor | Copied | Sent by each of three peers, MiB/s | Read p99 meanwhile; calm, ms |
+| --- | --- | --- | --- |
+| 16 MiB/s | 1,992 MiB in 32 s, unfinished | 21 | 9.3; 9.0 |
+| That of 4 TB | 1,841 MiB in 10 s | 61 | 15.8; 9.7 |
+
+At 61 MiB/s, 12 peers copy 4 TB in 87 minutes, after the wait of 5. The price is the reads' latency on a machine without that much to spare. A server that stores much less than the lost one has too low a floor.
+
 ## Costs
 
 - A diverted region's replica set is a new triple, like that of a substitute, so it adds to the [failures that lose data](copysets.md). The wiped server ends with fewer copies than its peers, and only moves give it more.

@@ -66,7 +66,47 @@ I had expected gets to suffer, but forward scans did. A file's summary of key su
 | --- | --- | --- | --- | --- |
 | 88 | 1.27 | 2.6 million | 250 MiB | 0 |
 
-The median get took 0.47 ms, but that of a status row 1.12 ms, and their p99 were 6 and 21 ms. Reads merged 9.2 sources on average, which fits a tenth of them merging all 88 files. So a row that is overwritten in every window seems to cost one lookup per window. That was not profiled.
+The median get took 0.47 ms, but that of a status row 1.12 ms, and reads merged 9.2 sources on average. A flush combines a row with its older versions, so that a get stops there; an ingestion cannot, because writes during it become older files. So each get of a status row read all 88 files, which years of writes would not leave. The preload now also writes and flushes those rows: 1.16 sources a read, and a median of 0.32 ms against 0.41 for other gets. Rows that only imports overwrite keep that cost until the newest window is compacted. That run had 251 of 256 MiB resident, promoted a standby of 89 files in 10 ms, and had no wrong reply. Its p99 of 5.9 ms and longest read of 68 ms say little: the servers' threads waited for a core half of the time.
+
+The preload is bound by CPU, evenly spread: 460 ns a row in the server and 280 in the generator, on busy cores. Setting operations and deltas in place, and generating many rows at a time, took 36 million rows from 29 and 33 s of user time to 27 and 23 s. That is far from the several times that I had hoped for. Columnar blocks from the client would save most of the server's share, but move work to the importing process, which is the limit of a real import. They were not built.
+
+**Imports are still not cut by window.** One pass needs a writer for each window, and halving rewrites seven years six times. A single file is faster to read than 88, expiry cuts it when that pays, and scattered deletions touch every window anyway.
+
+## A soak
+
+`TestSoakThroughWindows` ran three real servers through 60 windows of 8 s, with a TTL of 64 s, 31 MiB of live values, 2% late corrections, status rows, and a check of every get and scan. No reply was wrong. These are the samples from the 16th window on:
+
+| Deleted readings | Files of a region | Listed MiB | MiB on a disk | Get p99, ms |
+| --- | --- | --- | --- | --- |
+| 1% | 11 to 13 | 38 to 44 | 56 to 81 | 3.2 to 9.0; last 4.1 |
+| 30%, with purges | 11 to 12 | 35 to 37 | 60 to 81 | 3.0 to 10.3; last 4.6 |
+
+Nothing grew; the p99 was high while another load shared the cores. Both runs failed my first bound, twice the live bytes on a disk. It ignored that a replaced file stays for up to 15 s, which here is two windows. The bounds are now 1.6 times for listed files and three times for the disk.
+
+## A TTL with `min_versions`
+
+A version that only `min_versions` keeps expires when any newer file gets another, so such a table had one window, and was rewritten every six days. Now a compaction gives each row its versions from the older files, and marks its output as a deletion. The ordinary purge then rewrites only the windows that held those rows. A row above 4 KiB is not combined, and its file merges all windows as before. At first such a file counted as a deletion at each rewrite, so purges never ended; `TestSeriesMatchModel` found that, and now also looks for superseded versions on the disk.
+
+## Snapshots of many files
+
+A part of 88 files takes 8.8 kB in the metastore and 42 kB in a coordinator, so 8,000 regions take 71 and 333 MB. The bases of one change retention thus used up the room for every backup. Parts now share equal references, so a further snapshot takes 22 MB of memory, and only bytes limit them. That allows about 15 such snapshots, and as many bases. Storing manifests as files would remove that limit, but collection and repair need every reference in the coordinators; it was not built.
+
+With real etcd, four servers and four overloaded cores, I split regions of 88 small files, whose halves share them:
+
+| Regions | Snapshot, s | Its restore, s | Backup, s | Its restore, s |
+| --- | --- | --- | --- | --- |
+| 1,000 | 5 | 2 | 11 | 15 |
+| 8,000 | 58 to 86, five times | 45 | 97 | Not run |
+
+At 8,000 the collection of files failed 107 times: a listing waits for a scan of the metastore, and had 5 s. Its timeout now doubles, and it no longer holds the coordinator's lock.
+
+## Uploads
+
+Three servers on four shared cores took 134,000 batched rows a second of eight decimal columns for 130 s, with 135 flushes and 16 compactions, at 11 µs of server CPU a row in all. No part dominates: the memtables of the owner and the standby take 16%, and flushes 6%. The machine's load was near 100, and batches waited up to 22 s; a first attempt ended because the generator fell behind. One server's share of `daily-upload.json`, 13,300 rows and 4,200 reads a second, took 0.56 cores, with an upload p99 of 63 ms.
+
+## Sizing
+
+The manual's plans use 11.6 stored and up to 0.14 resident bytes a row ([columnar blocks](columnar-blocks.md)), three copies, and the cores of the main job and of its tenfold. Seven years are 12 billion rows a server: 430 GB, and at most 1.7 GB of indexes in a budget of 8 GiB. Repair is the wait of 5 minutes and the measured 290 MB/s of [12 busy peers](repair-rate.md#two-hours).
 
 ## The scheduler
 
@@ -98,6 +138,17 @@ I had suspected that a log above the holders' cache of 256 MiB is read again for
 
 The cap first followed memory alone (106ed2c9). That would have made the main job's replay 3.5 times longer, to save 6 commits a second. So it rises above 256 MiB only by 1 MiB for each region.
 
+**The suspicion was right after all.** A profile of such a start with 4,000 regions and logs of 185 MB had 7% in applying records. A third was the holders' reading and indexing of the same chunks, for each 32 regions again, and most of the rest one request for each region and chunk. Now, while 128 regions wait for a log, each segment is fetched once and divided among them. Three servers on two shared cores, alternating:
+
+| | Until all regions are recovered, s | CPU of the three, s |
+| --- | --- | --- |
+| Before | 62; 46; 36 | 98; 77; 64 |
+| After | 23; 25; 23; 21 | 38; 42; 40; 37 |
+
+The cap is also at most 128 MiB a processor, so two cores keep 256 MiB. A larger log was not measured again.
+
 ## A separate journal
 
 A disk id says whose acknowledgments a journal has. Kept in the data directory, it would describe the wrong journal after a start without the mount. So the identity file moves with the journal, and the data directory gets one of version 2, which refuses a start without the flag. The gain for the latency of writes was not measured, for lack of a second disk.
+
+A full journal disk was invisible: status said healthy, and with all of them full, writes timed out without a cause. It now impairs its server by name, and a stalled log refuses writes with `ErrNoSpace`. Publishing it as a full disk would have moved that server's files away.
