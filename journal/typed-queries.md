@@ -51,6 +51,8 @@ That was before the last row of the changes. A later series, on cores three time
 
 The general evaluator is slower at daily totals than the special one that it replaced (c7700c5d): 8 to 13 ns a row against 9 for plain integers, 16 to 20 against 14 to 16 with corrections, and 57 to 60 against 35 to 42 for irregular times, whose runs it checks one by one. Its first version took two to three times as long, and eight for irregular times.
 
+It also halved the capacity for counts of 5,000 rows in row blocks, which none of these benchmarks showed: each row paid for the filter and the search of its group. A row that extends the last group of a count or an aggregate now skips both. `BenchmarkRowPath`, three alternating runs: counts 36 to 54 ns a row before and 12 to 15 after, totals by prefix 86 to 134 and 46 to 79, by day 144 to 192 and 82 to 121.
+
 Half of the cost of a correction, about 1.5 µs, is in the merge; the rest is the row path and the start of a new batch.
 
 ## Checks

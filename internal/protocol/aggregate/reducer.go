@@ -167,6 +167,9 @@ func (r *Reducer) findCell(column int) *cellInput {
 
 // ReduceRow implements row.Reducer.
 func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
+	if r.extendsQueryGroup(source.Key) && r.addToQueryGroup(source) {
+		return buffer
+	}
 	if r.output = buffer; r.isFull || !r.admitRow(source.Key) || !r.readKey(source.Key) {
 		return buffer
 	}
