@@ -194,7 +194,7 @@ func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCou
 		p.router.requestCount.Add(1)
 		receiveAnswer(watcher, update, nil)
 	})
-	next = p.monitorServer(ctx, connection, moveCount, request.IsStanding)
+	next = p.monitorServer(ctx, connection, watch, moveCount, request.IsStanding)
 	watch.CancelCall()
 	if isCanceled, isSent := poll.CancelCall(); isCanceled {
 		answers <- pollAnswer{err: &rpc.TransportError{

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -46,7 +47,7 @@ func (p *poller) recordRoundTrip(duration time.Duration) {
 // monitorServer probes the poll's server while requests stall. It returns the server to which
 // the poll should move, or nil when ctx ends. It returns connection itself if a stall outlasts
 // any failover: that may need the routes of a move, which only the timeout of a poll delivers.
-func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, moveCount int, isStanding bool) *rpc.Client {
+func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, watch *serverWatch, moveCount int, isStanding bool) *rpc.Client {
 	for stallStart, probeTime := time.Now(), time.Now(); ctx.Err() == nil; {
 		interval := probeInterval - time.Since(probeTime)
 		wasStalled := p.waiterCount.Load() > 0
@@ -67,8 +68,10 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, move
 		if wasStalled && time.Since(probeTime) < probeInterval && !p.router.failedServers.IsSuspected(connection) {
 			continue // The server has answered since this fault began.
 		}
-		if selected := p.selectServer(ctx, connection, moveCount); selected != nil && selected != connection {
-			return selected
+		if wasStalled || p.waiterCount.Load() == 0 || p.needsFirstProbe(ctx, connection, watch) {
+			if selected := p.selectServer(ctx, connection, moveCount); selected != nil && selected != connection {
+				return selected
+			}
 		}
 		probeTime = time.Now()
 		clock.Sleep(ctx, min(probePauseFactor*p.getStallTimeout(), probeInterval))
@@ -76,23 +79,44 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, move
 	return nil
 }
 
+// needsFirstProbe waits for one more stall timeout, within which most failovers end. Any reply from a
+// server that would report one then replaces the probe. All clients would otherwise probe during a takeover.
+func (p *poller) needsFirstProbe(ctx context.Context, polled *rpc.Client, watch *serverWatch) bool {
+	watcher := watch.watcher.Load()
+	if watcher == nil {
+		return true
+	}
+	readCount := polled.GetReadCount() + watcher.GetReadCount()
+	return clock.Sleep(ctx, p.getStallTimeout()) && (p.waiterCount.Load() > 0 || p.hasExpiredStall.Load()) &&
+		(watch.watcher.Load() == nil || polled.GetReadCount()+watcher.GetReadCount() == readCount)
+}
+
+// serverWatch is the call of watchServer.
+type serverWatch struct {
+	rpc.PendingCall
+	// watcher is nil unless the call is in progress.
+	watcher atomic.Pointer[rpc.Client]
+}
+
 // watchServer asks a second server to answer poll if polled departs, which cannot report its own
 // failure. onAnswer must not block. It does not run for an error.
-func (p *poller) watchServer(polled *rpc.Client, poll *pb.PollRoutesRequest, onAnswer func(watcher *rpc.Client, update *pb.RouteUpdate)) rpc.PendingCall {
-	cache := p.router.cache.Load()
+func (p *poller) watchServer(polled *rpc.Client, poll *pb.PollRoutesRequest, onAnswer func(watcher *rpc.Client, update *pb.RouteUpdate)) *serverWatch {
+	cache, watch := p.router.cache.Load(), &serverWatch{}
 	candidates := slices.DeleteFunc(p.router.listCandidates(), func(connection *rpc.Client) bool { return connection == polled })
 	for serverID, server := range cache.servers {
 		if server.connection != polled || !server.isLive || len(candidates) == 0 {
 			continue
 		}
+		watch.watcher.Store(candidates[0])
 		request := &pb.WatchServerRequest{ServerId: serverID, LiveVersion: server.version, Poll: poll}
-		return clientrpc.WatchServer.Send(candidates[0], request, func(update *pb.RouteUpdate, err error) {
-			if err == nil {
-				onAnswer(candidates[0], update)
+		watch.PendingCall = clientrpc.WatchServer.Send(candidates[0], request, func(update *pb.RouteUpdate, err error) {
+			if watcher := watch.watcher.Swap(nil); err == nil {
+				onAnswer(watcher, update)
 			}
 		})
+		break
 	}
-	return rpc.PendingCall{}
+	return watch
 }
 
 type probeResult struct {
@@ -133,7 +157,7 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 	readCount, silenceStart := preferred.GetReadCount(), time.Now()
 	headStart := p.getStallTimeout() << min(moveCount, maxDoublingCount)
 	roundEnd := time.After(headStart / stallRoundTripCount)
-	backoff := clock.Backoff{Min: p.getStallTimeout(), Max: probeInterval}
+	backoff := clock.Backoff{Min: p.getStallTimeout() / 2, Max: probeInterval}
 	var lastRefusing *rpc.Client
 	for roundCount := 0; ; {
 		select {

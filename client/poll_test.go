@@ -331,3 +331,26 @@ func TestFailoverCostsAnIdleClientNoProbeAndEndsItsConnection(t *testing.T) {
 		require.Equal(t, initialProbeCount, cluster.probeCount.Load())
 	})
 }
+
+func TestFastFailoverCausesNoProbe(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		const failoverDuration = 3 * minStallTimeout / 2
+		tables := openPollingTables(t, cluster, 40)
+		initialProbeCount := cluster.probeCount.Load()
+		cluster.fabric.Isolate("server-2")
+		var group sync.WaitGroup
+		for _, table := range tables {
+			group.Go(func() {
+				start := time.Now()
+				getConcurrently(t, table, []string{"b"})
+				assert.Less(t, time.Since(start), failoverDuration+5*time.Millisecond)
+			})
+		}
+		time.Sleep(failoverDuration)
+		cluster.publishServer(2, false)
+		cluster.assignRange("b", "", 3, pb.RouteCause_ROUTE_CAUSE_FAILURE)
+		group.Wait()
+		time.Sleep(time.Second)
+		require.Equal(t, initialProbeCount, cluster.probeCount.Load())
+	})
+}
