@@ -13,7 +13,7 @@ const hotMemoryInterval = 32
 // regions for a cache to keep that. A stale list costs only time. See journal/request-cpu.md.
 type hotMemory struct {
 	reads  [32]atomic.Uintptr
-	writes [16]atomic.Uintptr
+	writes [24]atomic.Uintptr
 }
 
 // PrefetchRead starts to load the memory that a read will need.

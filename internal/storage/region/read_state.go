@@ -118,13 +118,15 @@ func (r *readState) WarmPartly(ctx context.Context) {
 }
 
 // warmKeys loads the blocks of the files that hold keys. It reads no memtable, so it may
-// run beside the update of a standby.
-func (r *readState) warmKeys(keys [][]byte) {
-	request := merge.Request{Selection: &row.Selection{}, Access: merge.AccessPoint, MayBlock: true, RefusesWideRow: true, BypassesIndexCache: true}
+// run beside the update of a standby. request only lends its scratch memory.
+func (r *readState) warmKeys(keys [][]byte, request *merge.Request) {
+	request.Selection, request.Access = &row.Selection{}, merge.AccessPoint
+	request.MayBlock, request.RefusesWideRow, request.BypassesIndexCache = true, true, true
+	var deltas []row.Delta
 	for _, key := range keys {
 		request.SetKey(key)
-		_ = r.visitFiles(func(reader *sstable.Reader) error {
-			deltas, err := reader.Get(&request, nil)
+		_ = r.visitFiles(func(reader *sstable.Reader) (err error) {
+			deltas, err = reader.Get(request, deltas[:0])
 			if len(deltas) > 0 && deltas[len(deltas)-1].Flags&row.Complete != 0 {
 				return errRowFound
 			}

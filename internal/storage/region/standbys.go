@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
 // StandbyLifetime is how long a standby outlives its last update.
@@ -145,6 +146,7 @@ func (s *Standbys) GetCount() int {
 func (s *Standbys) RunMaintenance(ctx context.Context) {
 	for clock.WaitForTick(ctx, tickInterval) {
 		var warmings []func()
+		var request merge.Request
 		s.visitEntries(ctx, func(entry *standbyEntry) {
 			entry.idleTime += tickInterval
 			if entry.idleTime > StandbyLifetime {
@@ -157,7 +159,7 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 				warmings = append(warmings, func() { r.WarmPartly(ctx) })
 			}
 			if len(keys) > 0 {
-				warmings = append(warmings, func() { r.warmKeys(keys) })
+				warmings = append(warmings, func() { r.warmKeys(keys, &request) })
 			}
 			entry.warmManifest, entry.hotKeys = r.manifest, nil
 		})
