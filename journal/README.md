@@ -100,6 +100,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Rows belong to the caller](row-ownership.md)
 - [The cost of one unbatched request](rpc-read-path.md)
 - [An event loop for client connections](event-loops.md)
+- [A server's CPU at ten times the load](request-cpu.md)
 - [An independent check of the event loop](event-loop-check.md)
 - [How many processors a node uses](processor-share.md)
 - [The CPU time of an idle node](idle-cost.md)

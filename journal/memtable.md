@@ -1,6 +1,6 @@
 # Memtable: folded versions, a skiplist and a hash index
 
-**Decision.** A memtable is a skiplist with a hash index for gets, and reads take no lock. A write folds a row's small older versions into its own, [up to 2 MiB](large-records.md#what-delayed-other-tables).
+**Decision.** A memtable is a skiplist ([now a tree](request-cpu.md#the-tree)) with a hash index for gets, and reads take no lock. A write folds a row's small older versions into its own, [up to 2 MiB](large-records.md#what-delayed-other-tables).
 
 ## Problem
 
