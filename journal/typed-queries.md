@@ -45,7 +45,7 @@ One day of each meter takes 47 to 51 ns a row with two weeks stored, and 30 to 4
 | Worst sags of a day | 95 to 182 | 82 to 127 | 199 to 293 |
 | Load curve | 88 to 164 | 49 to 72 | 171 to 258 |
 
-That was before the last row of the changes. A later series, on cores three times as contended, had 138 to 161 against 156 to 221 for the load curve. So only the time-of-use bill is clearly twice as fast; the bill is about that, and the load curve is not shown to be.
+That was before the last row of the changes. A later series, on cores three times as contended, had 138 to 161 against 156 to 221 for the load curve. So only the time-of-use bill is clearly twice as fast; the bill is about that, and the load curve is not. At 5cc41b44 it took 118 to 139 against 162 to 239, of which three fifths are the merge's seeks and block headers.
 
 ## What it costs
 
@@ -53,7 +53,7 @@ The general evaluator is slower at daily totals than the special one that it rep
 
 It also halved the capacity for counts of 5,000 rows in row blocks, which none of these benchmarks showed: each row paid for the filter and the search of its group. A row that extends the last group of a count or an aggregate now skips both. `BenchmarkRowPath`, three alternating runs: counts 36 to 54 ns a row before and 12 to 15 after, totals by prefix 86 to 134 and 46 to 79, by day 144 to 192 and 82 to 121.
 
-Half of the cost of a correction, about 1.5 µs, is in the merge; the rest is the row path and the start of a new batch.
+Half of the cost of a correction, about 1.5 µs, was in the merge, and the rest in the row path and the start of a new batch. Since the merge writes corrected numbers into the vectors, the last column of the first table is 10 to 12, 12 to 16, 9 and 48 to 60.
 
 ## Checks
 
