@@ -14,18 +14,18 @@
 
 | ns of server CPU a row | Transposed sections | Series | Bytes a row |
 | --- | --- | --- | --- |
-| Eight integers | 34 to 35 | 23 to 24 | 25; 17 to 20 |
-| The same, 1% corrected | 40 to 43 | **30 to 32** | |
+| Eight integers | 34 to 35 | 23 to 25; with stored blocks 3.3 to 3.4 | 25; 17; as stored |
+| The same, 1% corrected | 40 to 43 | **30 to 49** | 19 to 20 |
 | Ten files of 96 readings a meter | 63 to 68 | **42 to 64** | |
 | Decimal text, 1% corrected | 64 to 65 | 10 to 16 | 8 |
 
-The target is 25, so the bold cells miss it. Whole runs of half a second on an idle machine were slower than these minima: 30 to 39 ns for integers, 37 to 40 with corrections and 14 to 16 for decimal text, and 2.0 to 2.9 µs for the newest row. With corrections, decoding takes a quarter, packing a quarter, and entering blocks and passing patches the rest. A client takes 60 ns to unpack a row of integers into cells and 40 for decimal text, about as much as a transposed page had cost it; that was not measured side by side. Loopback now gets series too, in place of 104 bytes a row. At 400 scans a second of the main job's shape with TLS, three servers took 1.00 cores with 0.5.0, 0.91 before and 0.71 after, and the p99 was 35, 19 and 13 ms, in one run each.
+The target is 25, so the bold cells miss it. Whole runs of half a second on an idle machine, before stored blocks, were slower than these minima: 30 to 39 ns for integers, 37 to 40 with corrections and 14 to 16 for decimal text, and 2.0 to 2.9 µs for the newest row. With corrections, decoding takes a quarter, packing a quarter, and entering blocks and passing patches the rest. A client takes 60 ns to unpack a row of integers into cells and 40 for decimal text, about as much as a transposed page had cost it; that was not measured side by side. Loopback now gets series too, in place of 104 bytes a row. At 400 scans a second of the main job's shape with TLS, three servers took 1.00 cores with 0.5.0, 0.91 before and 0.71 after, and the p99 was 35, 19 and 13 ms, in one run each.
 
 | Option | Result |
 | --- | --- |
-| The stored block as it is, 2.3 ns in the prototype | Not built. It may be sent only if the client gets every cell. With 1% of corrections, or a newer row after each meter, hardly a block is one run. |
+| The stored block as it is, 2.3 ns in the prototype | Chosen where the page has every cell of a block in one run, as for old history. With 1% of corrections, or a newer row after each meter as in the main job, hardly a block is one run. |
 | A slice of each vector's bits under its stored header | Not built. The base is the lowest value of the block, which may be that of a deleted row, and the slope and width depend on all rows. |
-| **Decoding, and packing the returned rows again** | Chosen. `TestPageDoesNotDependOnValuesThatItOmits` compares the bytes. It replaces the sections that were written from vectors (last in c7700c5d), so a client of 0.5.0 gets records transposed as by 0.5.0. |
+| **Decoding, and packing the returned rows again** | Chosen for the other runs. `TestPageDoesNotDependOnValuesThatItOmits` compares the bytes. It replaces the sections that were written from vectors (last in c7700c5d), so a client of 0.5.0 gets records transposed as by 0.5.0. |
 
 Series alone gave 32 ns with corrections. A function for each width, in which shifts are constants, and ticks as an arithmetic progression gave 29, and took the aggregate from 13.7 to 9.7. One loop for all kinds of values made plain records of integers slower, 57 against 35, so those are again stored by column. Plain records of decimal text still take 32 to 37 ns, against 10 to 12 for a copy from a decoded block; only old clients and scans of under 8 rows get them.
 

@@ -163,16 +163,21 @@ func (w *sectionWriter) writeSeries(s *rowSeries) {
 	}
 }
 
-// SeriesDecoder is the row.SeriesDecoder for the results of RowDecoder.AppendRecords. The zero SeriesDecoder is ready for use.
+// SeriesDecoder is the row.SeriesDecoder for the results of RowDecoder.AppendRecords and
+// Block.AppendAsSeries. The zero SeriesDecoder is ready for use.
 type SeriesDecoder struct {
 	series  rowSeries
 	vectors []packedVector
 	memory  []int64
 	records []byte
+	stored  storedSeriesDecoder
 }
 
 // DecodeSeries implements row.SeriesDecoder.
 func (d *SeriesDecoder) DecodeSeries(data []byte) ([]byte, error) {
+	if len(data) > 2 && data[0] == storedSeriesTag {
+		return d.stored.decodeSeries(data)
+	}
 	var input sectionReader
 	input.resetInput(data)
 	s, count := &d.series, input.readCount(1, MaxRowCount)

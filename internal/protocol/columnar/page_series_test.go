@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -38,6 +39,11 @@ func FuzzSeriesDecoder(f *testing.F) {
 		{Format: Format{Kind: KindDecimal, Length: 1, Scale: 3}, numbers: numbers}, {value: []byte("text")},
 		{Format: Format{Kind: KindInteger, Length: 2}, numbers: numbers}, {Format: Format{Kind: KindFloat, Scale: 1}, numbers: numbers},
 	}}))
+	var writer Writer
+	for index := range 20 {
+		writer.Add(&row.Delta{Row: row.Row{Key: fmt.Appendf(nil, "m%d#%010d", index/8, 900*index), Layout: []byte("\x01\x01f"), Data: fmt.Appendf(nil, "\x10%d", 1000+index*index)}})
+	}
+	f.Add(writer.Finish([]byte{storedSeriesTag, 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		records, err := new(SeriesDecoder).DecodeSeries(data)
 		require.Equal(t, err == nil, len(records) > 0)

@@ -116,7 +116,7 @@ func (d *RowDecoder) AppendRecords(page *row.PageBuilder, index, step, maxCount,
 		}
 		d.output.writeSeries(&d.series)
 		d.encoded = d.output.finishSections(d.encoded[:0])
-		page.AppendSeries(d.encoded, count)
+		page.AppendSeries(nil, d.encoded, count)
 		return count
 	}
 	buffer, count := d.series.appendRecords(page.GetBuffer(), maxBytes)

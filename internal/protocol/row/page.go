@@ -111,10 +111,12 @@ func (p *PageBuilder) AppendRecords(records []byte, rowCount int) {
 	p.rowCount += rowCount
 }
 
-// AppendSeries appends the encoding of rowCount rows, which all have the layout last given to SetLayout.
-func (p *PageBuilder) AppendSeries(series []byte, rowCount int) {
-	p.seriesBytes += len(series)
-	p.ExtendPage(AppendBytes(append(p.buffer, layoutSwitchTag, seriesTag), series), rowCount, max(MinSeriesRowBytes*rowCount-len(series), 0))
+// AppendSeries appends header and body as the encoding of rowCount rows, which all have the layout last given to SetLayout.
+func (p *PageBuilder) AppendSeries(header, body []byte, rowCount int) {
+	length := len(header) + len(body)
+	p.seriesBytes += length
+	buffer := binary.AppendUvarint(append(p.buffer, layoutSwitchTag, seriesTag), uint64(length))
+	p.ExtendPage(append(append(buffer, header...), body...), rowCount, max(MinSeriesRowBytes*rowCount-length, 0))
 }
 
 // GetSeriesBytes returns how much of the page is series.

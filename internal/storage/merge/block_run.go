@@ -123,6 +123,11 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 		}
 		return rowCount
 	}
+	// The encoding of a block tells of all its cells, so only a page that has them all may get it.
+	isWhole := maxRowCount == current.block.GetCount() && current.vectors.HasAllColumns()
+	if isWhole && page.PermitsSeries && row.MinSeriesRowBytes*maxRowCount <= endSize-page.GetSize() && current.block.AppendAsSeries(page, step < 0) {
+		return maxRowCount
+	}
 	records := &current.records
 	for pageColumnSet := uint64(0); rowCount < maxRowCount && page.GetSize() < endSize; {
 		if index < current.recordStart || index >= current.recordEnd {

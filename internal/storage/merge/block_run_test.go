@@ -1,6 +1,7 @@
 package merge_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -71,6 +72,29 @@ func TestPageDoesNotDependOnValuesThatItOmits(t *testing.T) {
 		pages = append(pages, string(page.GetPage()))
 	}
 	require.Len(t, slices.Compact(pages), 1)
+}
+
+func TestPageGetsAStoredBlockOnlyWithAllItsCells(t *testing.T) {
+	files := (&readingSet{meterCount: 1, fileCount: 1, readingCount: 3000}).newStore(t)
+	countStoredBytes := func(selection *row.Selection) (byteCount int) {
+		page := row.PageBuilder{PermitsSeries: true}
+		_, _, err := files.reader.Scan(files.newQuery(selection), row.Range{}, false, merge.Limits{}, &page)
+		require.NoError(t, err)
+		for part := range slices.Chunk(files.files[0].Bytes(), 64) {
+			if bytes.Contains(page.GetPage(), part) {
+				byteCount += len(part)
+			}
+		}
+		return byteCount
+	}
+	require.Greater(t, countStoredBytes(nil), files.files[0].Len()*8/10)
+	// The selected column may be packed as it is stored.
+	require.Less(t, countStoredBytes(&row.Selection{Columns: []row.Column{{Family: []byte("m"), Qualifier: []byte("a")}}}), files.files[0].Len()/8)
+	for reading := 0; reading < 3000; reading += 40 {
+		files.mutateRow(string(formatReadingKey(0, firstReadingSeconds+900*reading)), row.Operation{Kind: row.DeleteRow})
+	}
+	files.flushMemtable()
+	require.Zero(t, countStoredBytes(nil))
 }
 
 // countDataReads returns the reads of each file, oldest first, during a scan with a cache that has only the indexes.

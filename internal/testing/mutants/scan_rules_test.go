@@ -290,6 +290,16 @@ var scanMutants = []mutant{
 		"protocol/aggregate", "SeesACorrection",
 	},
 	{
+		"scan: stored block, the page has all its columns",
+		"storage/merge/block_run.go", " && current.vectors.HasAllColumns()", "",
+		"storage/merge", "StoredBlockOnly",
+	},
+	{
+		"scan: stored block, its rows have one layout",
+		"protocol/columnar/page_block.go", "!b.Columns[index].HasOnlyNumbers()", "index < 0",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
 		"scan: batch, a row with several timestamps keeps its columns",
 		"storage/sstable/row_window.go", " || row.Flags(source.GetState(0))&row.MultiTimestamp != 0", "",
 		"storage/merge", "PatchedSeries",
