@@ -66,4 +66,5 @@ A scan of 84 uncached windows read each byte 3.0 to 3.4 times. Each page opened 
 
 - Inlined into a function that indexes a table with its result, the search for extremes compiled to branches, and a page took three times as long.
 - The first test of corrections passed without reaching them: its regular values were smaller as row blocks. Nine surviving mutants showed that.
+- A page that its layout had filled got a series of no rows, and panicked. Seed 35 of the region's `TestSeriesMatchModel` found that; `TestRunEndsAPageOfAnySize` has the case.
 - A reducer decodes beyond the end of its run, and so would have missed a later correction.

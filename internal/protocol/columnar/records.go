@@ -100,7 +100,7 @@ const minBulkRowCount, minEncodedRowCount = 3, 8
 // which is at least one. They have the column set of the first, which must be the page's layout. It stops at about
 // maxBytes, and at the end of the decoded rows or of a series.
 func (d *RowDecoder) AppendRecords(page *row.PageBuilder, index, step, maxCount, maxBytes int) (count int) {
-	if page.PermitsSeries {
+	if maxBytes = max(maxBytes, 1); page.PermitsSeries {
 		maxCount = min(maxCount, maxBytes/row.MinSeriesRowBytes+1)
 	}
 	count = d.countUniformRows(index-d.start, step, d.countSeriesRows(index, step, maxCount))

@@ -129,3 +129,13 @@ func TestTimeRangeReadsOnlyWhatCanSupplyOrHideACell(t *testing.T) {
 		require.Equal(t, []int{0, readCounts[1], 0, 0}, readCounts)
 	}
 }
+
+// A layout may be what fills the page, after which its first row must still follow.
+func TestRunEndsAPageOfAnySize(t *testing.T) {
+	files := (&readingSet{meterCount: 1, fileCount: 1, readingCount: 100}).newStore(t)
+	expectedRows := files.scanRows(row.Range{}, false, merge.Limits{}, nil)
+	for byteCount := range 150 {
+		files.permitsSeries = byteCount%2 == 0
+		require.Equal(t, expectedRows, files.scanRows(row.Range{}, false, merge.Limits{Bytes: 1 + byteCount}, nil))
+	}
+}

@@ -4,6 +4,7 @@ package sstabletest
 import (
 	"bytes"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -13,14 +14,15 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
 
-// File receives a writer's output and then serves as a storedfile.Reader. It is not
-// safe for concurrent use.
+// File receives a writer's output and then serves as a storedfile.Reader. Only its reads
+// may be concurrent.
 type File struct {
 	bytes.Buffer
 	// ReadCount and ReadBytes count the I/O so far.
 	ReadCount, ReadBytes int
 	// ReadErr, if set, fails every read.
-	ReadErr error
+	ReadErr   error
+	readMutex sync.Mutex
 }
 
 // Open returns a reader of the file with a new identity, so nothing is cached.
@@ -31,8 +33,10 @@ func (f *File) Open(bounds row.Range, blocks *blockcache.Cache) *sstable.Reader 
 
 // ReadVerified implements storedfile.Reader.
 func (f *File) ReadVerified(buffer []byte, offset int64, verify func([]byte) error) error {
+	f.readMutex.Lock()
 	f.ReadCount++
 	f.ReadBytes += len(buffer)
+	f.readMutex.Unlock()
 	if f.ReadErr != nil {
 		return f.ReadErr
 	}
