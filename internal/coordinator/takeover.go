@@ -38,7 +38,10 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 		isAnnounced = true
 		return r.commitTakeover(ctx, confirmed, state, txn)
 	}
-	isLogRecovered := maySealDuringFence && wal.RecoverDuringFence(ctx, r.recovery.logs, r.incarnation, fenced, commitFinal)
+	getLogEntry := func() *metastore.Entry {
+		return queryCluster(r.recovery.tracker, func(c clusterView) *metastore.Entry { return c.Logs[r.incarnation] })
+	}
+	isLogRecovered := maySealDuringFence && wal.RecoverDuringFence(ctx, r.recovery.logs, r.incarnation, getLogEntry, fenced, commitFinal)
 	var err error
 	if !isLogRecovered && isNeeded() {
 		err = wal.RecoverAndCommit(ctx, r.recovery.logs, r.incarnation, commitFinal)

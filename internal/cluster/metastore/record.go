@@ -35,6 +35,9 @@ const (
 	snapshotNamePrefix = "snapshot-name/"
 	snapshotPartPrefix = "snapshot-part/"
 	snapshotPrefix     = "snapshot/"
+
+	// LogPrefix is that of the records of package wal.
+	LogPrefix = "log/"
 )
 
 // formatVersion is the first byte of every value but the settings and the cluster's id.

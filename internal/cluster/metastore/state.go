@@ -20,8 +20,10 @@ type State struct {
 	Regions      map[uint64]Region
 	// Activations is keyed by the failed incarnation. Regions includes their effects.
 	Activations map[uint64]Activation
-	Snapshots   map[uint64]Snapshot
-	Parts       map[uint64]SnapshotPart
+	// Logs holds the undecoded state of each log, by incarnation.
+	Logs      map[uint64]*Entry
+	Snapshots map[uint64]Snapshot
+	Parts     map[uint64]SnapshotPart
 	// PartMemoryBytes estimates the memory of Parts, which share their file references.
 	PartMemoryBytes int
 }
@@ -49,6 +51,7 @@ func newState() *State {
 	return &State{
 		Tables: map[uint64]Table{}, Servers: map[uint64]*pb.Server{}, Incarnations: map[uint64]*pb.Incarnation{},
 		Regions: map[uint64]Region{}, Activations: map[uint64]Activation{}, Snapshots: map[uint64]Snapshot{}, Parts: map[uint64]SnapshotPart{},
+		Logs: map[uint64]*Entry{},
 	}
 }
 
@@ -67,6 +70,8 @@ func (s *State) decodeEvents(events []Event) (*State, error) {
 			update.Parts[id], err = decodeEvent(event, decodePart)
 		case activationPrefix:
 			update.Activations[id], err = decodeEvent(event, decodeActivation)
+		case LogPrefix:
+			update.Logs[id], err = decodeEvent(event, func(entry *Entry) (*Entry, error) { return entry, nil })
 		case serverPrefix:
 			update.Servers[id], err = decodeEvent(event, decodeRecord[pb.Server])
 		case incarnationPrefix:
@@ -135,6 +140,7 @@ func (s *State) applyUpdate(update *State, revision int64) *Changes {
 		Parts:           applyRecords(s.Parts, update.Parts),
 	}
 	applyRecords(s.Activations, update.Activations)
+	applyRecords(s.Logs, update.Logs)
 	s.Revision, s.Settings = revision, cmp.Or(update.Settings, s.Settings)
 	return changes
 }
@@ -171,6 +177,7 @@ func (s *State) deriveEvents(entries []*Entry) []Event {
 		deriveDeletes(s.Snapshots, snapshotPrefix, listedKeys),
 		deriveDeletes(s.Parts, snapshotPartPrefix, listedKeys),
 		deriveDeletes(s.Activations, activationPrefix, listedKeys),
+		deriveDeletes(s.Logs, LogPrefix, listedKeys),
 		deriveDeletes(s.Servers, serverPrefix, listedKeys),
 		deriveDeletes(s.Incarnations, incarnationPrefix, listedKeys),
 		deriveDeletes(s.Regions, routePrefix, listedKeys))

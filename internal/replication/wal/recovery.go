@@ -30,9 +30,16 @@ func RecoverAndCommit(ctx context.Context, environment Environment, incarnation 
 
 // RecoverDuringFence is one attempt of RecoverAndCommit for a writer that has surrendered. It seals and
 // copies while the fence commits, and stores the result once fenced is closed. Unless it
-// reports that the log is final, call Recover.
-func RecoverDuringFence(ctx context.Context, environment Environment, incarnation uint64, fenced <-chan struct{}, commitFinal FinalCommitter) (isFinal bool) {
-	state, err := environment.getState(ctx, incarnation)
+// reports that the log is final, call Recover. getEntry returns the log's record from a mirror, or nil:
+// a read of the metastore would wait for the fence's sync.
+func RecoverDuringFence(
+	ctx context.Context, environment Environment, incarnation uint64, getEntry func() *metastore.Entry, fenced <-chan struct{}, commitFinal FinalCommitter,
+) (isFinal bool) {
+	entry := getEntry()
+	if entry == nil {
+		return false
+	}
+	state, err := decodeState(entry)
 	if err != nil {
 		return false
 	}
@@ -49,6 +56,9 @@ func RecoverDuringFence(ctx context.Context, environment Environment, incarnatio
 	select {
 	case <-fenced:
 	case <-ctx.Done():
+		return false
+	}
+	if getEntry().GetRevision() != state.revision { // The commit would fail, after the successors had consumed their standbys.
 		return false
 	}
 	state, err = environment.storeRecoveredState(ctx, incarnation, storedState{recovered, state.revision}, commitFinal)

@@ -18,7 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 )
 
-const statePrefix = "log/"
+const statePrefix = metastore.LogPrefix
 
 // Environment is a process's access to the cluster.
 type Environment struct {

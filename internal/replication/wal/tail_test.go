@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // appendUnacknowledgedRecord adds a record that only the first two active replicas receive.
@@ -107,16 +110,45 @@ func TestCopyToASilentServerEndsWithItsFence(t *testing.T) {
 	})
 }
 
+// freezeEntry returns a mirror of the log's record that misses all later commits.
+func (l *testLog) freezeEntry() func() *metastore.Entry {
+	entry, err := metastore.GetEntry(l.cluster.Context(), l.cluster.coordinator.Metastore, formatStateKey(l.incarnation))
+	require.NoError(l.cluster, err)
+	return func() *metastore.Entry { return entry }
+}
+
+func TestRecoveryDuringFenceOffersNoStateThatTheMirrorHasReplaced(t *testing.T) {
+	runCluster(t, 5, 1, func(c *testCluster) {
+		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
+		log.writeRecords(10, 100)
+		c.killNode(c.nodes[0])
+		mirrors := []func() *metastore.Entry{log.freezeEntry()}
+		require.NoError(c, log.commitState(c.Context(), log.getStoredState()))
+		mirrors = append(mirrors, log.freezeEntry())
+		c.fenceNode(c.nodes[0])
+		close(fenced)
+		getEntry := func() (entry *metastore.Entry) {
+			entry, mirrors = mirrors[0](), mirrors[1:]
+			return entry
+		}
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, getEntry, fenced, func(*pb.LogState, *metastore.Txn) bool {
+			require.Fail(c, "a stale state was offered")
+			return false
+		}))
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
 func TestRecoveryDuringFenceStoresNothingForALiveIncarnation(t *testing.T) {
 	runCluster(t, 5, 1, func(c *testCluster) {
 		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
 		log.writeRecords(10, 100)
 		close(fenced)
-		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced, nil))
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, log.freezeEntry(), fenced, nil))
 		require.False(c, log.getStoredState().IsFinal)
 
 		c.fenceNode(c.nodes[0])
-		require.True(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced, nil))
+		require.True(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, log.freezeEntry(), fenced, nil))
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }
@@ -131,7 +163,7 @@ func TestRecoveryDuringFenceYieldsToALateCommitOfTheWriter(t *testing.T) {
 			assert.NoError(c, log.commitState(c.Context(), log.getStoredState()))
 			c.fenceNode(c.nodes[0])
 		})
-		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced, nil))
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, log.freezeEntry(), fenced, nil))
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }

@@ -78,4 +78,14 @@ var takeoverMutants = []mutant{
 		"cluster/catalog/polls.go", "WaitForVersion(waitContext, request.LiveVersion)", "WaitForVersion(waitContext, 0)",
 		"../client", "WatchOfAStaleServer",
 	},
+	{
+		"takeover: a log state from the mirror is offered only if the fence has not replaced it",
+		"replication/wal/recovery.go", "getEntry().GetRevision() != state.revision", "false",
+		"replication/wal", "OffersNoStateThatTheMirrorHasReplaced",
+	},
+	{
+		"takeover: a log state from the mirror is stored only at its revision",
+		"replication/wal/state.go", "append(conditions, metastore.RequireRevision(key, state.revision))", "conditions",
+		"replication/wal", "YieldsToALateCommitOfTheWriter",
+	},
 }
