@@ -155,3 +155,5 @@ SELECT DISTINCT NULL UNION SELECT 1
 SELECT NULL UNION ALL SELECT NULL UNION ALL SELECT 1
 SELECT CASE 'a' WHEN 'a' THEN NULL END, CASE WHEN NULL THEN 1 ELSE 2.0 END, CASE 1 WHEN 1.0 THEN 'a'::varchar ELSE 'b'::text END, CASE WHEN true THEN 'a'::text ELSE 'b'::varchar END
 SELECT interval '1 MINUTE 2 Seconds', interval '1.5 months', interval '0.1 days', interval '1:2', interval '100:00:00', interval '-0:0:1', interval '+1 day -1:00', interval '1 week 1 day', interval '1.0000005 s', interval '2.5 ms', interval '1.5 us'
+SELECT m.serial, l.* FROM meters m JOIN LATERAL (SELECT time FROM readings r WHERE r.meter_id = m.meter_id ORDER BY time DESC LIMIT 1) l ON m.feeder_id = 7
+SELECT date_part('epoch', g * interval '1 year -2 mons 3 days -04:05:06.7' / 7) FROM generate_series(1, 50) g
