@@ -17,6 +17,8 @@ const (
 	minTargetDelay, maxTargetDelay = 10 * time.Millisecond, 100 * time.Millisecond
 	// From backloggedCallCount unanswered calls, probes measure how long the server needs to read a request.
 	backloggedCallCount = 16
+	// A connection that began during an overload has seen no calm round trip.
+	maxCalmDelay = 300 * time.Millisecond
 	// A reply may wait for the poller, and then for its reader, each as long as a goroutine does.
 	ownDelayFactor = 2
 )
@@ -145,7 +147,7 @@ func (l *backlogLimit) getProbeDelay(now time.Time) time.Duration {
 	if ownDelay == nil {
 		return 0
 	}
-	return now.Sub(l.probeTime) - l.calmDelay - ownDelayFactor**ownDelay
+	return now.Sub(l.probeTime) - min(l.calmDelay, maxCalmDelay) - ownDelayFactor**ownDelay
 }
 
 func (l *backlogLimit) finishProbe(now time.Time) {
