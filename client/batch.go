@@ -204,7 +204,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 func (b *batch) waitForTurns(first int) (turns []*rpc.Turn, err error) {
 	var sample [sampledEntryCount]route
 	owners, endIndex := sample[:0], min(first+batchWindowSize, len(b.entries))
-	for index := first; index < endIndex && !b.progress.hasOutcome.Load(); index += 1 + (endIndex-first)/sampledEntryCount {
+	for index := first; index < endIndex && !b.progress.isBegun(); index += 1 + (endIndex-first)/sampledEntryCount {
 		entry := &b.entries[index]
 		owner, _ := b.table.client.router.cache.Load().findRoute(b.table.name, clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
 		owners = append(owners, owner)

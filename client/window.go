@@ -85,7 +85,7 @@ func (o *operation) getTerms() rpc.Terms {
 
 // needsTurn reports whether the next attempt must wait for a window of destination. A single row waits in its connection instead.
 func (o *operation) needsTurn(destination *route) bool {
-	return o.progress != nil && !o.progress.hasOutcome.Load() && destination.server.connection.IsWindowFull(o.progress.window)
+	return o.progress != nil && !o.progress.isBegun() && destination.server.connection.IsWindowFull(o.progress.window)
 }
 
 // waitForTurn returns once the operation may send to destination, or that route has changed. The caller then

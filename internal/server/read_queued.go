@@ -37,13 +37,14 @@ func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Resp
 			return err
 		}
 		reply, err := method(r, r.buffer[:0], payload)
-		if responder = responder.WithQueueDelay(r.from.limiterDelay); err == nil {
-			responder.ReplyReserved(reply, r.memory.Transfer())
+		if err == nil {
+			responder.WithQueueDelay(r.from.limiterDelay).ReplyReserved(reply, r.memory.Transfer())
 		}
 		r.recycleBuffer(reply)
 		return err
 	})
 	r.memory.Release()
+	responder = responder.WithQueueDelay(r.from.limiterDelay)
 	defer s.logIfSlow("read", &r.from)
 	if errors.Is(err, admission.ErrExhausted) {
 		responder.ReplyError(rpc.Errorf(rpc.CodeOverloaded, "%w", err))

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,8 @@ type mutationBatch struct {
 	// previousID is that of the last admitted entry.
 	previousID row.RequestID
 	// resultBytes sums the large results of writes.
-	resultBytes atomic.Int64
+	resultBytes     atomic.Int64
+	hasBackPressure atomic.Bool
 	// bulkWindow is nil unless the batch is a bulk write.
 	bulkWindow *semaphore.Weighted
 	// isWindowFull is set once a group has not got its part of bulkWindow. It refuses all later ones.
@@ -84,8 +86,8 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 	if err == nil && len(entries) > 1 {
 		err = b.server.acquireBatchSlot(&from)
 	}
-	if responder = responder.WithQueueDelay(from.limiterDelay); err != nil {
-		responder.ReplyError(err)
+	if err != nil {
+		responder.WithQueueDelay(from.limiterDelay).ReplyError(err)
 		return
 	}
 	b.from, b.writes, b.group = from, make([]batchWrite, len(entries)), writeGroupPool.Get().(*writeGroup)
@@ -93,7 +95,9 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 		b.addEntry(index, entry)
 	}
 	b.submitGroup()
-	from.batchSlot.releaseSlot()
+	if !b.hasBackPressure.Load() { // Otherwise the slot's timer paces the next batch, so that new ones queue behind this one's retry.
+		from.batchSlot.releaseSlot()
+	}
 	if len(payload) <= bulkWindowBytes { // A pooled group keeps the payload alive.
 		writeGroupPool.Put(b.group)
 	}
@@ -170,7 +174,9 @@ func (b *mutationBatch) addEntry(index int, entry []byte) {
 // recordOutcome drops a large result that the memory budget does not permit in the reply.
 // The client then sends that entry again, as after checkResultFits.
 func (b *mutationBatch) recordOutcome(w *batchWrite, result []byte, err error) {
-	w.result, w.err = result, err
+	if w.result, w.err = result, err; err != nil && errors.Is(err, region.ErrOverloaded) {
+		b.hasBackPressure.Store(true)
+	}
 	if len(result) > maxRetainedBytes {
 		resultBytes := b.resultBytes.Add(int64(len(result)))
 		if err := b.server.config.Budget.CheckSize("the reply", int(resultBytes)); err != nil {

@@ -83,7 +83,7 @@ func (c *Call) ReplyError(err error) { c.appendReply(encodeError(err)) }
 
 func (c *Call) appendReply(code Code, payload []byte) {
 	replies := c.conn.replies.reserveBytes(headerBytes + len(payload))
-	replies.data = appendFrame(replies.data, header{callID: c.id, kind: uint8(code)}, payload)
+	replies.data = appendFrame(replies.data, header{callID: c.id, kind: uint8(code), timeoutMilliseconds: c.conn.admissionMilliseconds}, payload)
 	c.conn.replies = replies
 }
 
@@ -110,7 +110,7 @@ func selectReserve(method Method) admission.Reserve {
 // Detach defers the answer to the returned Responder.
 func (c *Call) Detach() Responder {
 	c.conn.detachedCount.Add(1)
-	responder := Responder{conn: c.conn, id: c.id, memory: c.conn.memory.Transfer()}
+	responder := Responder{conn: c.conn, id: c.id, memory: c.conn.memory.Transfer(), queueMilliseconds: c.conn.admissionMilliseconds}
 	// A small write needs no timer, because small reads have their own reserve.
 	if responder.memory.GetSize() > admission.MaxSmallBytes && (c.method == MethodMutate || c.method == MethodMutateBatch) {
 		responder.writeMemory = responder.memory.TransferToWrite()
@@ -187,7 +187,7 @@ type Responder struct {
 	memory admission.Reservation // of the request
 	// writeMemory replaces memory for a large write.
 	writeMemory *admission.WriteReservation
-	// queueMilliseconds is set by WithQueueDelay.
+	// queueMilliseconds is the wait for memory, to which WithQueueDelay adds.
 	queueMilliseconds uint32
 }
 

@@ -57,6 +57,8 @@ type serverConn struct {
 	memory    admission.Reservation // of the current frame
 	replies   *buffer               // inline replies of the current batch
 	isWatched bool                  // an unanswered call may have received ctx
+	// admissionMilliseconds is how long the current frame has waited for memory.
+	admissionMilliseconds uint32
 	// cancelPoll is nil, or ends the context of the latest poll.
 	cancelPoll context.CancelFunc
 	// expectedNode is nil unless the caller's expectation has failed, or may still fail.
@@ -137,7 +139,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	default:
 		(*handler)(call)
 	}
-	call.Payload = nil
+	call.Payload, c.admissionMilliseconds = nil, 0
 	c.memory.Release()
 	return nil
 }
@@ -151,10 +153,13 @@ func (c *serverConn) admitFrame(h header) bool {
 }
 
 func (c *serverConn) admitFrameWithin(h header, timeout time.Duration) bool {
+	start := time.Now()
 	err := c.reserveFrame(Method(h.kind), int(h.payloadBytes), timeout)
+	c.admissionMilliseconds = uint32(time.Since(start).Milliseconds())
 	if err != nil {
-		c.call.id = h.callID
+		c.call.id, c.admissionMilliseconds = h.callID, uint32(admissionTimeout.Milliseconds())
 		c.call.ReplyError(err)
+		c.admissionMilliseconds = 0
 		c.finishBatch()
 	}
 	return err == nil

@@ -59,9 +59,9 @@ func (c *Call) GetTerms() Terms {
 	}
 }
 
-// WithQueueDelay returns a responder whose reply says that the call has waited for delay behind other work.
+// WithQueueDelay returns a responder whose reply says that the call has also waited for delay behind other work.
 func (r Responder) WithQueueDelay(delay time.Duration) Responder {
-	r.queueMilliseconds = uint32(min(delay.Milliseconds(), maxTimeoutMilliseconds))
+	r.queueMilliseconds = uint32(min(int64(r.queueMilliseconds)+delay.Milliseconds(), maxTimeoutMilliseconds))
 	return r
 }
 
