@@ -19,6 +19,8 @@ const (
 	// redialInterval paces the attempts on an unreachable server that keeps its
 	// regions, as when only this client is cut off from it.
 	redialInterval = time.Second
+	// minBulkBackoff follows the refusal of a new scan or batch. Quick retries of thousands would take the server's processors.
+	minBulkBackoff = 500 * time.Millisecond
 )
 
 var (
@@ -203,6 +205,8 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 		return retryPlan{clock.ComputeBackoff(stallDuration, maxLookupBackoff), true}, nil
 	case failure != rpc.FailureNone:
 		return retryPlan{redialInterval, true}, nil
+	case rpc.GetCode(attemptErr) == rpc.CodeOverloaded && o.progress != nil && !o.progress.isBegun():
+		return retryPlan{clock.ComputeBackoff(minBulkBackoff+stallDuration, maxRefusalBackoff), false}, nil
 	case rpc.GetCode(attemptErr) == rpc.CodeOverloaded:
 		return retryPlan{clock.ComputeBackoff(stallDuration, maxRefusalBackoff), false}, nil
 	default:

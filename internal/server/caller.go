@@ -51,6 +51,8 @@ type clientConnection struct {
 	bulkPageCount atomic.Int32
 	// bypassedRowCount counts the rows of an unfinished scan since it last held the scan limiter.
 	bypassedRowCount atomic.Int64
+	// hasLongScans is set if the last scan did not end within a short page.
+	hasLongScans atomic.Bool
 }
 
 func (s *Server) newCaller(call *rpc.Call) caller {

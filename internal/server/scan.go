@@ -63,20 +63,23 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 	r.from.batchSlot.releaseSlot()
 	isOnlyPage := r.from.connection.bulkPageCount.Add(1) == 1
 	defer r.from.connection.bulkPageCount.Add(-1)
-	bypassedRowCount := &r.from.connection.bypassedRowCount
+	bypassedRowCount, hasLongScans := &r.from.connection.bypassedRowCount, &r.from.connection.hasLongScans
 	if !r.server.scanLimiter.TryAcquire() {
-		if isOnlyPage && r.reducer == nil && (request.MaxRows < maxShortPageRows || bypassedRowCount.Load() < maxShortPageRows) {
+		// Behind a backlog, a short page for each offered scan would take all processors. And a client takes
+		// any page for the beginning of its scan, whose next pages then precede new scans.
+		isShort, hasBacklog := request.MaxRows < maxShortPageRows, r.server.queue.hasBacklog()
+		mayBeShort := bypassedRowCount.Load() < maxShortPageRows && !(hasBacklog && hasLongScans.Load())
+		if isOnlyPage && r.reducer == nil && (isShort || mayBeShort) {
 			var trailer clientrpc.ScanTrailer
 			reply, trailer, err = r.scanShortPage(&view, reply, *request)
-			// A client takes any page for the beginning of its scan, whose next pages then precede new scans.
-			mayContinue := request.MaxRows < maxShortPageRows || r.from.terms.HasBegun || !r.server.queue.hasBacklog()
-			if err != nil || trailer.IsEnd || trailer.RowCount < maxShortPageRows && mayContinue {
+			if err != nil || trailer.IsEnd || trailer.RowCount < maxShortPageRows && (isShort || !hasBacklog) {
 				if bypassedRowCount.Add(int64(trailer.RowCount)); trailer.IsEnd || trailer.RowCount == request.MaxRows {
 					bypassedRowCount.Store(0)
 				}
 				return finishPage(trailer, err)
 			}
-			if len(reply) == 0 { // A waiting page holds no large buffer.
+			if hasLongScans.Store(true); len(reply) == 0 { // A waiting page holds no memory.
+				r.memory.Release()
 				r.recycleBuffer(r.page.GetBuffer())
 				reply = nil
 			}
@@ -94,7 +97,11 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 	if err := r.memory.CheckCanceled(); err != nil {
 		return reply, err
 	}
-	return finishPage(r.scanRows(&view, reply, request, request.MaxRows))
+	trailer, err := r.scanRows(&view, reply, request, request.MaxRows)
+	if r.reducer == nil && !r.from.terms.HasBegun {
+		hasLongScans.Store(!trailer.IsEnd || trailer.RowCount >= maxShortPageRows)
+	}
+	return finishPage(trailer, err)
 }
 
 // scanShortPage is scanRows for a page that bypasses the scan limiter. It returns reply, or a large buffer if that is empty.

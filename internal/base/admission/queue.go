@@ -78,8 +78,8 @@ func (q *Queue) AddWaiter(terms Terms, keys ...any) *Waiter {
 }
 
 // AddCallback is AddWaiter for a waiter without Decided. The method that decides it calls onDecided, which must not use the queue.
-func (q *Queue) AddCallback(terms Terms, onDecided func(waitDuration time.Duration, err error)) *Waiter {
-	return q.pushWaiter(&Waiter{onDecided: onDecided, terms: terms}, nil)
+func (q *Queue) AddCallback(terms Terms, onDecided func(waitDuration time.Duration, err error), keys ...any) *Waiter {
+	return q.pushWaiter(&Waiter{onDecided: onDecided, terms: terms}, keys)
 }
 
 func (q *Queue) pushWaiter(waiter *Waiter, keys []any) *Waiter {

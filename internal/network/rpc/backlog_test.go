@@ -145,6 +145,26 @@ func TestCanceledHeldCallIsNeverSent(t *testing.T) {
 	})
 }
 
+func TestHeldCallsOfOneMethodDelayNoOtherMethod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, server, client := startMemoryPair(t)
+		server.Handle(methodCustom, func(call *Call) {
+			time.Sleep(10 * time.Millisecond)
+			call.Reply(make([]byte, replyBatchBytes))
+		})
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for range 2000 {
+			calls.Go(func() { assert.True(t, callInWindow(client, WindowRow, time.Minute)) })
+			time.Sleep(5 * time.Millisecond)
+		}
+		start, done := time.Now(), make(chan error)
+		client.SendWithTerms(methodEcho, Terms{Terms: admission.Terms{Timeout: time.Minute}}, nil, func(_ []byte, err error) { done <- err })
+		require.NoError(t, <-done)
+		require.Less(t, time.Since(start), 3*maxTargetDelay)
+	})
+}
+
 func TestTermsReachTheServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, server, client := startMemoryPair(t)

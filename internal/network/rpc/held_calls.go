@@ -31,7 +31,7 @@ func (c *clientConn) holdCallLocked(method uint8, terms Terms, payload []byte, o
 		} else if onReply := c.pending.removeCall(callID); onReply != nil {
 			c.held.refusals = append(c.held.refusals, onReply)
 		}
-	})
+	}, method) // Methods take turns, so a flood of writes does not hold the gets.
 	return true
 }
 

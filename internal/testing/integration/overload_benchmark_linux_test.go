@@ -47,7 +47,7 @@ func runOnGoroutine(call func(ctx context.Context, clientIndex int) error) start
 	}
 }
 
-// BenchmarkOverload offers each kind of call at a multiple of the rate that a closed loop achieves.
+// BenchmarkOverload offers each kind of call at a multiple of the capacity, the best rate of closed loops with up to 200 ms of work in flight.
 // All nodes share the first core and the callers get the others. It reports the goodput of the load's
 // second half, the latency of gets beside it, and that of the same calls from 2 s after it. See journal/goodput.md.
 func BenchmarkOverload(b *testing.B) {
@@ -190,9 +190,9 @@ func measureCapacity(b *testing.B, call startCall, callerCount int) float64 {
 
 func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
 	const getRate, calmDelay, calmDuration = 300, 2 * time.Second, 2 * time.Second
-	capacity := measureCapacity(b, call, 64)
-	if capacity > 3000 { // Small calls need more callers to saturate the nodes.
-		capacity = max(capacity, measureCapacity(b, call, 512))
+	capacity := 0.0
+	for callerCount := 64; callerCount <= 64 || float64(callerCount) < capacity/5; callerCount *= 8 { // Small calls cost less when they are pipelined.
+		capacity = max(capacity, measureCapacity(b, call, callerCount))
 	}
 	var before, load, gets, after openLoop
 	before.offerCalls(b, call, capacity/5, calmDuration)
