@@ -68,7 +68,7 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 		// Behind a backlog, a short page for each offered scan would take all processors. And a client takes
 		// any page for the beginning of its scan, whose next pages then precede new scans.
 		isShort, hasBacklog := request.MaxRows < maxShortPageRows, r.server.queue.hasBacklog()
-		mayBeShort := bypassedRowCount.Load() < maxShortPageRows && !(hasBacklog && hasLongScans.Load())
+		mayBeShort := bypassedRowCount.Load() < maxShortPageRows && (!hasBacklog || !hasLongScans.Load())
 		if isOnlyPage && r.reducer == nil && (isShort || mayBeShort) {
 			var trailer clientrpc.ScanTrailer
 			reply, trailer, err = r.scanShortPage(&view, reply, *request)
