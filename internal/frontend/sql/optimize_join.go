@@ -119,6 +119,8 @@ func estimateRowCount(plan node) float64 {
 		return math.Pow(1000, float64(len(plan.schema.KeyParts)))
 	case *filterNode:
 		return estimateRowCount(plan.input) / 2
+	case *limitNode:
+		return estimateRowCount(plan.input) / 2
 	case *projectNode:
 		return estimateRowCount(plan.input)
 	case *sortNode:
