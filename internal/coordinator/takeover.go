@@ -41,7 +41,7 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 	getLogEntry := func() *metastore.Entry {
 		return queryCluster(r.recovery.tracker, func(c clusterView) *metastore.Entry { return c.Logs[r.incarnation] })
 	}
-	isLogRecovered := maySealDuringFence && wal.RecoverDuringFence(ctx, r.recovery.logs, r.incarnation, getLogEntry, fenced, commitFinal)
+	isLogRecovered := (maySealDuringFence || isNeeded()) && wal.RecoverDuringFence(ctx, r.recovery.logs, r.incarnation, getLogEntry, fenced, commitFinal)
 	var err error
 	if !isLogRecovered && isNeeded() {
 		err = wal.RecoverAndCommit(ctx, r.recovery.logs, r.incarnation, commitFinal)

@@ -28,8 +28,8 @@ func RecoverAndCommit(ctx context.Context, environment Environment, incarnation 
 	return err
 }
 
-// RecoverDuringFence is one attempt of RecoverAndCommit for a writer that has surrendered. It seals and
-// copies while the fence commits, and stores the result once fenced is closed. Unless it
+// RecoverDuringFence is one attempt of RecoverAndCommit for a writer that has surrendered or is fenced. It
+// seals and copies while the fence commits, and stores the result once fenced is closed. Unless it
 // reports that the log is final, call Recover. getEntry returns the log's record from a mirror, or nil:
 // a read of the metastore would wait for the fence's sync.
 func RecoverDuringFence(
