@@ -11,7 +11,7 @@ A model reviewer who wrote none of it read sorted file 4, the merge's runs, the 
 | A lower TTL merged all windows into one file of up to 8 GiB. A full disk of 1 TB has 2 GiB for compactions, so by calculation that remedy could not end. | Fixed: each window is rewritten by itself. |
 | `region compact`, `purge-deleted` and other changes of limits still need that room, and a region's purges wait for them. | Fixed: the [reserve](full-disks.md) follows the largest region that the disk may have. A split does not help, because its halves share the files. |
 | The invariants build panicked at the first page with sections. | Fixed. No simulation seed had reached one. |
-| A restore does not compare a file's index with its blocks. Of 36,000 files with changed bytes and a recomputed checksum, 15,968 passed a check like the restore's, and 4,296 of those then missed a row or repeated a page. None panicked. | Open. It takes a forged checksum, and the fix is a lookup for each restored row. |
+| A restore does not compare a file's index with its blocks. Of 36,000 files with changed bytes and a recomputed checksum, 15,968 passed a check like the restore's, and 4,296 of those then missed a row or repeated a page. None panicked. | Fixed: a restore compares each key with the filters, and searches the index for the ends of each block. That reads each file a second time. |
 | Over 84 windows, an aggregate's page allocates up to 7.6 MB that no budget is charged for, and an uncached scan of everything reads each byte 2.5 to 2.8 times. | Fixed: [sources are charged, and each byte is read once](read-speed.md#seeks-and-windows). |
 
 ## No wrong answer was found by

@@ -91,12 +91,15 @@ A version that only `min_versions` keeps expires when any newer file gets anothe
 
 A part of 88 files takes 8.8 kB in the metastore and 42 kB in a coordinator, so 8,000 regions take 71 and 333 MB. The bases of one change retention thus used up the room for every backup. Parts now share equal references, so a further snapshot takes 22 MB of memory, and only bytes limit them. That allows about 15 such snapshots, and as many bases. Storing manifests as files would remove that limit, but collection and repair need every reference in the coordinators; it was not built.
 
-With real etcd, four servers and four overloaded cores, I split regions of 88 small files, whose halves share them:
+With real etcd, four or six servers and four overloaded cores, I split regions of 88 small files, whose halves share them:
 
 | Regions | Snapshot, s | Its restore, s | Backup, s | Its restore, s |
 | --- | --- | --- | --- | --- |
 | 1,000 | 5 | 2 | 11 | 15 |
-| 8,000 | 58 to 86, five times | 45 | 97 | Not run |
+| 3,000 | 23 | 11 | 29 | 38 |
+| 8,000 | 55 to 86, six times | 45; 54 | 97 | Not reached |
+
+Up to 3,000 regions, the restored tables had every row. **At 8,000, in both runs, the table that was restored from the snapshot did not open** within 40 and 69 s, and in the second, servers were fenced and a backup failed. Each server then had 2,700 to 4,000 regions and under one core, against the planned 133 and four; that is the likely cause, but it was not traced.
 
 At 8,000 the collection of files failed 107 times: a listing waits for a scan of the metastore, and had 5 s. Its timeout now doubles, and it no longer holds the coordinator's lock.
 
