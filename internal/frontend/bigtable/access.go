@@ -52,20 +52,24 @@ func (s *Server) openTable(ctx context.Context, request dataRequest) (openedTabl
 	if err != nil {
 		return openedTable{}, err
 	}
-	cluster := s.getOwnClient()
-	if identity := getIdentity(ctx); identity.Role == transport.RoleClient {
-		if err := authorizeCluster(ctx, pb.Right_RIGHT_NONE); err != nil {
-			return openedTable{}, err
-		}
-		cluster, err = s.delegates.getClient(identity)
-	} else {
-		err = authorizeCluster(ctx, pb.Right_RIGHT_ADMIN)
-	}
+	cluster, err := s.GetCallerClient(getIdentity(ctx))
 	if err != nil {
 		return openedTable{}, err
 	}
 	hasMilliseconds := sync.OnceValues(func() (bool, error) { return s.granularities.hasMilliseconds(ctx, s.getOwnClient().Table(name), name) })
 	return openedTable{cluster.Table(name), name, hasMilliseconds, hasUserAgent(ctx, hbaseUserAgent)}, nil
+}
+
+// GetCallerClient returns the native client that has the rights and limits of a caller. A new
+// certificate of the gateway replaces it, so it must not be kept.
+func (s *Server) GetCallerClient(identity transport.Identity) (*client.Client, error) {
+	if err := access.Authorize(identity, pb.Right_RIGHT_NONE, nil); err != nil {
+		return nil, err
+	}
+	if identity.Role == transport.RoleClient {
+		return s.delegates.getClient(identity)
+	}
+	return s.getOwnClient(), nil
 }
 
 // getOwnClient returns the client with the process's rights. It may only read metadata for a

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -108,9 +109,12 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 			fmt.Fprintf(output, "export REGIONDB_CLUSTER=%s\n", strings.Join(seeds[:min(3, len(seeds))], ","))
 			nodes := cluster.ListNodes()
 			first := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Address == seeds[0] })]
+			postgresHost, postgresPort, _ := net.SplitHostPort(cluster.GetPostgresAddress())
+			fmt.Fprintf(output, "export PGHOST=%s\nexport PGPORT=%s\nexport PGUSER=regiondb\nexport PGDATABASE=regiondb\n", postgresHost, postgresPort)
 			if certificates := cluster.GetCertificateDirectory(); certificates != "" {
 				scheme = "https"
 				fmt.Fprintf(output, "export REGIONDB_CERTS=%s\n", shellescape.Quote(certificates))
+				fmt.Fprintf(output, "export PGSSLMODE=verify-ca\nexport PGSSLROOTCERT=%[1]s/ca.crt\nexport PGSSLCERT=%[1]s/tls.crt\nexport PGSSLKEY=%[1]s/tls.key\n", shellescape.Quote(certificates))
 			} else {
 				fmt.Fprintf(output, "export BIGTABLE_EMULATOR_HOST=%s\n", cluster.GetGatewayAddress())
 			}

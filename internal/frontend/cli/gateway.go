@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable"
 	"github.com/kobalt-grid/regiondb/internal/frontend/console"
+	"github.com/kobalt-grid/regiondb/internal/frontend/postgres"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
@@ -32,6 +33,7 @@ const minGatewayProcessorCount = 4
 type gatewayFlags struct {
 	connectionFlags
 	listen, httpListen  string
+	postgresListen      string
 	stateDirectory      string
 	exclusiveAddresses  []string
 	memoryMiB           int64
@@ -42,8 +44,8 @@ func newGatewayCommand() *cobra.Command {
 	var f gatewayFlags
 	command := &cobra.Command{
 		Use:   "gateway",
-		Short: "Serve the Bigtable API beside an application, in the foreground",
-		Long: "Serve the Bigtable API beside an application, in the foreground. The gateway stores no rows,\n" +
+		Short: "Serve the Bigtable API and SQL beside an application, in the foreground",
+		Long: "Serve the Bigtable API and SQL beside an application, in the foreground. The gateway stores no rows,\n" +
 			"and its callers' connections outlive every server.",
 		Example: "  regiondb gateway --cluster db1:7101,db2:7101,db3:7101 --certs certs/clients/dashboard --plaintext\n" +
 			"  export BIGTABLE_EMULATOR_HOST=127.0.0.1:7200",
@@ -53,6 +55,7 @@ func newGatewayCommand() *cobra.Command {
 	f.addFlags(command, client.DefaultTimeout)
 	flags := command.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7200", "address of the Bigtable API")
+	flags.StringVar(&f.postgresListen, "postgres-listen", "", "`HOST:PORT` of SQL by PostgreSQL's protocol (default: none)")
 	flags.StringVar(&f.httpListen, "http-listen", "", "address of /metrics and /healthz (default: none)")
 	flags.StringVar(&f.stateDirectory, "state-dir", "", "`DIRECTORY` that outlives the process, for the writes of clients without cookies, such as Python and Node "+
 		"(default: $STATE_DIRECTORY, /dev/shm in Kubernetes, or ~/.local/state/regiondb)")
@@ -61,7 +64,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.plaintext, "plaintext", false, "accept callers without TLS, and give them the rights of --certs")
 	flags.BoolVar(&f.insecure, "insecure", false, "allow plaintext beyond loopback: anyone who reaches the port has the gateway's rights")
-	allowEmptyValues(command, "http-listen")
+	allowEmptyValues(command, "http-listen", "postgres-listen")
 	return command
 }
 
@@ -80,7 +83,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := security.CheckListenAddresses(credentials, f.insecure, f.listen, cmp.Or(f.httpListen, f.listen)); err != nil {
+	if err := security.CheckListenAddresses(credentials, f.insecure, f.listen, cmp.Or(f.httpListen, f.listen), cmp.Or(f.postgresListen, f.listen)); err != nil {
 		return err
 	}
 	budget, err := applyMemoryBudget(f.memoryMiB)
@@ -89,6 +92,13 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gatewayGCPercent)
+	}
+	var postgresListener net.Listener
+	if f.postgresListen != "" { // It is bound first, because a supervisor probes only --listen.
+		if postgresListener, err = net.Listen("tcp", f.postgresListen); err != nil {
+			return fmt.Errorf("--postgres-listen: %w", err)
+		}
+		defer postgresListener.Close()
 	}
 	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
@@ -116,6 +126,12 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
+	if postgresListener != nil {
+		defer postgres.Start(postgresListener, postgres.Config{
+			GetClient: gateway.GetCallerClient, TLS: credentials.NewListenConfig(), MemoryBytes: int64(budget-baseMemoryBytes) / 2, Logger: logger,
+		}).Close()
+		logger.Info("serving SQL", "address", postgresListener.Addr().String())
+	}
 	go processors.FollowLoad(ctx, func() int { return minGatewayProcessorCount })
 	if f.httpListen != "" {
 		process := nodeProcess{nodeFlags: &nodeFlags{httpListen: f.httpListen}, logger: logger, credentials: credentials}

@@ -24,7 +24,7 @@ func (c *Cluster) buildArguments(current *description, node *Node) []string {
 		arguments = append(arguments, "--memory-mib", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)))
 	}
 	if node.Role == RoleGateway {
-		return append(arguments, "--listen", node.Address, "--cluster", strings.Join(current.Seeds, ","))
+		return append(arguments, "--listen", node.Address, "--postgres-listen", current.PostgresAddress, "--cluster", strings.Join(current.Seeds, ","))
 	}
 	arguments = append(arguments, "--name", node.Name, "--machine-id", node.Name, "--data-dir", node.DataDirectory,
 		"--peer-listen", node.Peer.Listen, "--http-listen", node.HTTPAddress)

@@ -53,14 +53,15 @@ type Endpoint struct {
 
 // description is the content of cluster.json.
 type description struct {
-	Version        int      `json:"version"`
-	Seeds          []string `json:"seeds"`
-	Nodes          []Node   `json:"nodes"`
-	Options        Options  `json:"options"`
-	RelayPID       int      `json:"relay_pid,omitempty"`
-	RelayAddress   string   `json:"relay_address,omitempty"`
-	Gateway        *Node    `json:"gateway,omitempty"`
-	GatewayAddress string   `json:"gateway_address,omitempty"`
+	Version         int      `json:"version"`
+	Seeds           []string `json:"seeds"`
+	Nodes           []Node   `json:"nodes"`
+	Options         Options  `json:"options"`
+	RelayPID        int      `json:"relay_pid,omitempty"`
+	RelayAddress    string   `json:"relay_address,omitempty"`
+	Gateway         *Node    `json:"gateway,omitempty"`
+	GatewayAddress  string   `json:"gateway_address,omitempty"`
+	PostgresAddress string   `json:"postgres_address,omitempty"`
 	// Bootstrapped is set once the coordinators have formed a cluster.
 	Bootstrapped bool `json:"bootstrapped"`
 }

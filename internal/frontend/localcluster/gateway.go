@@ -20,6 +20,11 @@ func (c *Cluster) GetGatewayAddress() string {
 	return c.description.Load().GatewayAddress
 }
 
+// GetPostgresAddress returns the address of the gateway's SQL port, or "" without Options.Gateway.
+func (c *Cluster) GetPostgresAddress() string {
+	return c.description.Load().PostgresAddress
+}
+
 // ListGatewayNames returns GatewayName if the cluster has a gateway.
 func (c *Cluster) ListGatewayNames() []string {
 	if c.GetGatewayAddress() == "" {
@@ -31,6 +36,11 @@ func (c *Cluster) ListGatewayNames() []string {
 // startGateway starts the gateway unless it runs, and waits until it listens.
 func (c *Cluster) startGateway(ctx context.Context) error {
 	err := c.updateDescription(func(current *description) error {
+		if current.PostgresAddress == "" {
+			if err := c.ports.allocateAddresses(&current.PostgresAddress); err != nil {
+				return err
+			}
+		}
 		if current.Gateway != nil {
 			return nil
 		}

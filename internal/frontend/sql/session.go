@@ -10,6 +10,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,8 @@ type SessionOptions struct {
 	FindRelation func(schemaName, name string) *VirtualRelation
 	// Extension is passed to functions as value.Context.Extension.
 	Extension any
+	// Deallocate, if set, closes a prepared statement of the protocol, or all of them if name is "".
+	Deallocate func(name string)
 }
 
 // Session is the state of one connection: its settings and its transaction. It is not safe for concurrent use.
@@ -133,7 +136,7 @@ func (s *Session) FailTransaction() { s.hasFailed = s.savepoints != nil }
 
 // recordError must be deferred before value.RecoverError.
 func (s *Session) recordError(err *error) {
-	if *err != nil {
+	if *err != nil && !errors.Is(*err, ErrStopped) {
 		s.FailTransaction()
 	}
 }

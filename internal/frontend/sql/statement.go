@@ -57,6 +57,9 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	switch command := tree.(type) {
 	case *ast.VariableSetStmt, *ast.TransactionStmt:
 		return statement
+	case *ast.DeallocateStmt:
+		refuseIf(s.options.Deallocate == nil, "DEALLOCATE")
+		return statement
 	case *ast.VariableShowStmt:
 		statement.Columns = []Column{{findSetting(command.Name).name, value.Text}}
 		return statement
@@ -82,6 +85,9 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	return statement
 }
 
+// ErrStopped is the error with which emit ends an execution without failing the transaction.
+var ErrStopped = errors.New("the caller needs no more rows")
+
 // Execute runs the statement with one value for each of ParameterTypes. It calls emit with each row as soon
 // as that is known, and stops at emit's first error. A row is valid only during the call. The result is the
 // command tag of PostgreSQL's protocol, such as "SELECT 3".
@@ -103,6 +109,11 @@ func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit 
 			return "RESET", nil
 		}
 		return "SET", nil
+	case *ast.DeallocateStmt:
+		if session.options.Deallocate(tree.Name); tree.IsAll {
+			return "DEALLOCATE ALL", nil
+		}
+		return "DEALLOCATE", nil
 	case *ast.VariableShowStmt:
 		text, _ := session.GetSetting(tree.Name)
 		emitRow([]value.Value{value.NewText(text)})

@@ -78,6 +78,16 @@ func DefineType(arrayOID uint32, element Type) *Type {
 	return &element
 }
 
+// FindType returns the defined type with that OID, or nil.
+func FindType(oid uint32) *Type {
+	for _, t := range Types {
+		if t.OID == oid {
+			return t
+		}
+	}
+	return nil
+}
+
 func (t *Type) String() string { return t.SQLName }
 
 // Format returns the text form of v, which is not NULL.
