@@ -34,7 +34,7 @@ The generator's extra threads then spent as much again in the scheduler. Replay,
 | A rerouted callback read is resent without a goroutine. | With b0bef235 | Not timed |
 | A lease ends with a silence timeout of up to 100 ms. | b0bef235 | The seal had waited 32 to 37 ms in one run, and then not at all in two. |
 | The first probe waits 20 ms more, and a reply from the server of the poll or the watch replaces it. | ebdb67a0 | A failover of 30 ms causes no probe (simulated time). Probes and the moves that they caused had been 28 ms of CPU for 286 clients during a slow takeover. |
-| After a surrender, the log's state comes from the mirror. | d4f4a423 | The seals begin 0.4 ms after the recovery, instead of 2 to 3.6: the read had waited for the fence's sync. |
+| The first attempt takes the log's state from the mirror. | d4f4a423, 148f5adc | After a crash, the seals begin 0.4 ms after the recovery, instead of 2 to 3.6: the read had waited for the fence's sync. |
 
 Before the third change, *every* catalog version woke all polls and watches of a server, about 1,300 on the slice. The fence is a version, so they ran ahead of the takeover's calls. So is each of the 133 first flushes that follow.
 
@@ -63,6 +63,10 @@ In a third, noisier series, eight processors gave 22 ms, no added processor 19, 
 
 - A large heap is collected 256 MiB before its goal, not after 65% of its headroom. With 3 GB live that is 2.7 GB of allocation instead of 1.95. The resident memory can rise by the difference, within the budget.
 - The repair of the logs allocated each byte eight times, and caused a collection 15 s after the crash. With pooled buffers, three servers allocated 793 MB instead of 1,883 in those 13 s (one run each).
+
+## The calm p99
+
+It was 0.9 ms in the quietest scaled run and 7 in others, so that machine cannot resolve the gap between 1.7 and 1.4. In one run, 1.9% of the reads took over 1.4 ms, and half of those met no recorded activity. The rate was 20 to 30% during the benchmark's own sample of counters and status, once a second, which makes 6% of them. It was 5% during the engine's scheduler pass, and at most 2.3% during flushes and standby feeds. Nothing was changed for it.
 
 ## A silent machine
 
