@@ -105,6 +105,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [How many processors a node uses](processor-share.md)
 - [The CPU time of an idle node](idle-cost.md)
 - [Overload](overload.md)
+- [Goodput under overload](goodput.md)
 - [Admission by memory](admission.md)
 - [The memory ledger](memory-ledger.md)
 - [The catalog's range map](catalog-range-map.md)

@@ -1,6 +1,6 @@
 # An independent check of the event loop
 
-The in-memory clusters and the simulation do not run the [event loop](event-loops.md), so a second engineer tried it with real sockets and processes. **No reply was lost, wrong or misdirected, and nothing hung.** One question of fairness is open.
+The in-memory clusters and the simulation do not run the [event loop](event-loops.md), so a second engineer tried it with real sockets and processes. **No reply was lost, wrong or misdirected, and nothing hung.**
 
 ## What was tried
 
@@ -29,7 +29,7 @@ Three alternating runs on a busy machine. In the first two rows, two clients kee
 
 No operation failed, and no server was fenced.
 
-**The last row is open.** With more processors than cores, the loop may be worse. My guess was that a connection that has once fallen behind waits in the fair scheduler, while the loop serves the others at once. Making all connections leave the loop beyond 16 waiting quanta gave a get p99 of 2.4, 1.2, 4.7, 8.2, 5.1 and 7.6 s in shorter runs, against 1.6, 5.7, 5.1 and 6.1 s with the loop unchanged (a fifth run printed no result), and 1.0 and 5.0 s without a loop. Other work on that core outweighed the difference, so the change was not kept. An idle machine would decide it.
+**The last row was open.** With more processors than cores, the loop may be worse. My guess was that a connection that has once fallen behind waits in the fair scheduler, while the loop serves the others at once. Making all connections leave the loop beyond 16 waiting quanta gave a get p99 of 2.4, 1.2, 4.7, 8.2, 5.1 and 7.6 s in shorter runs, against 1.6, 5.7, 5.1 and 6.1 s with the loop unchanged (a fifth run printed no result), and 1.0 and 5.0 s without a loop. Other work on that core outweighed the difference, so the change was not kept. [Later runs](goodput.md#the-event-loops-fairness) found the loop no worse than 0.5.0.
 
 A loop that holds its processor also withholds it from background work. Of four processors, background tasks had 3.1 to 3.9 beside a light stream of echoes, against 3.8 to 4.0 without the loop.
 

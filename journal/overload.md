@@ -78,7 +78,7 @@ The same workload at `--rate-scale 0.15` has bursts of 30,000 operations a secon
 | Expired requests were served, and made the later ones expire. My reason against a window, above, holds only for bursts shorter than the timeout. | A connection with 16 unanswered calls sends a probe. While probes take over 1 s, further calls back off unsent (db2c36d). |
 | Behind a backlog of over 5 s, a request took the connection for dead, and the new one waited at the end. | After a late or missing reply, the limit is 20 s for a minute (3c07c24). Limiting the rate of replacements (b182536) still allowed a first wave of them. |
 
-The server does not shed by age. It cannot see how long a request was in its socket, and data requests carry no deadline.
+Data requests then carried no deadline. [Windows and deadlines](goodput.md) have since replaced that refusal in the client.
 
 One run each with six servers and 400 clients, on shared virtual machines whose speed varies.
 

@@ -91,7 +91,7 @@ func (s *Server) waitForLimiter(limiter *processors.Limiter, from *caller) (err 
 	return err
 }
 
-// batchSlot is a slot of the batch limiter, which keeps batches out of the runtime's run queue. Single rows,
+// batchSlot is a slot of a limiter for batches, which keeps batches out of the runtime's run queue. Single rows,
 // replication and reports would wait there for all of them. A batch releases it before it waits for anything else.
 type batchSlot struct {
 	limiter *processors.Limiter
@@ -100,13 +100,13 @@ type batchSlot struct {
 }
 
 // acquireBatchSlot sets from.batchSlot. The memory of the waiters bounds their number.
-func (s *Server) acquireBatchSlot(from *caller) error {
-	if !s.batchLimiter.TryAcquire() {
-		if err := s.acquireSlot(s.batchLimiter, from); err != nil {
+func (s *Server) acquireBatchSlot(limiter *processors.Limiter, from *caller) error {
+	if !limiter.TryAcquire() {
+		if err := s.acquireSlot(limiter, from); err != nil {
 			return err
 		}
 	}
-	from.batchSlot = &batchSlot{s.batchLimiter, time.AfterFunc(maxBatchSlotDuration, s.batchLimiter.Release)}
+	from.batchSlot = &batchSlot{limiter, time.AfterFunc(maxBatchSlotDuration, limiter.Release)}
 	return nil
 }
 

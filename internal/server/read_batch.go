@@ -31,7 +31,7 @@ func (r *reader) appendReadBatch(reply, payload []byte, method readMethod) ([]by
 		return reply, err
 	}
 	if r.from.mayBlock() && len(r.entries) > maxInlineRows && r.from.batchSlot == nil {
-		if err := r.server.acquireBatchSlot(&r.from); err != nil {
+		if err := r.server.acquireBatchSlot(r.server.readBatchLimiter, &r.from); err != nil {
 			return reply, err
 		}
 		defer r.from.batchSlot.releaseSlot()

@@ -136,8 +136,8 @@ type Server struct {
 
 	consumers consumerRegistry
 	// Scans may wait for a file while they hold a slot, so replays have their own limiter.
-	scanLimiter, batchLimiter, replayLimiter *processors.Limiter
-	saturation                               saturationMeter
+	scanLimiter, batchLimiter, readBatchLimiter, replayLimiter *processors.Limiter
+	saturation                                                 saturationMeter
 	// shortPageSlots is a semaphore for the pages that bypass scanLimiter.
 	shortPageSlots     chan struct{}
 	usage              usage.Ledger

@@ -57,7 +57,8 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		slowRequestLimiter:   rate.NewLimiter(slowRequestLogsPerSecond, slowRequestLogsPerSecond),
 		shortPageSlots:       make(chan struct{}, max(config.Budget.CapacityBytes/bytesPerShortPage, 1)),
 		scanLimiter:          processors.NewLimiter(),
-		batchLimiter:         processors.NewWideLimiter(),
+		batchLimiter:         processors.NewLimiter(),
+		readBatchLimiter:     processors.NewWideLimiter(),
 		replayLimiter:        processors.NewLimiter(),
 	}
 	if err := s.startComponents(ctx); err != nil {

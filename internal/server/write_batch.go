@@ -84,7 +84,7 @@ func (s *Server) newBatchHandler() rpc.Handler {
 func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Responder) {
 	entries, err := clientrpc.DecodeBatch(nil, payload)
 	if err == nil && len(entries) > 1 {
-		err = b.server.acquireBatchSlot(&from)
+		err = b.server.acquireBatchSlot(b.server.batchLimiter, &from)
 	}
 	if err != nil {
 		responder.WithQueueDelay(from.limiterDelay).ReplyError(err)

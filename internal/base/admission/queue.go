@@ -18,6 +18,8 @@ const (
 	// The queue drains while its arrivals, which decay with rateTimeConstant, are under drainRatio of its admissions.
 	rateTimeConstant = 500 * time.Millisecond
 	drainRatio       = 0.8
+	// A waiter passes a draining backlog up to maxRecentAge, which spans several turns of a client's slow queue.
+	maxRecentAge = 3 * time.Second
 )
 
 // ErrDeadline is the refusal of a Queue.
@@ -120,7 +122,7 @@ func (q *Queue) admitWaiter() *Waiter {
 	case fresh == nil:
 		return nil
 	case q.isDraining():
-		waiter = q.fresh.popWaiter(now.Add(-maxSheddingWait))
+		waiter = q.fresh.popWaiter(now.Add(-maxRecentAge))
 	default:
 		waiter = q.fresh.popWaiter(time.Time{})
 	}

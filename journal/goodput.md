@@ -1,0 +1,95 @@
+# Goodput under overload
+
+**Decision.** One queue, `admission.Queue`, decides which work starts and which cannot meet its deadline. It runs at a server's limiters for scans and batches, at the waits for memory, at a gateway's limiter, and at the windows that keep the excess in the Go client. It replaces the limiter's own queue, the list of waiters for memory, and the [client's refusal behind a slow probe](overload.md#a-second-collapse-on-one-core). **Single-row calls beyond a gateway's own cores still collapse**, and [other targets are missed](#what-remains).
+
+## Problem
+
+Requests carried no deadline, and each page of a scan joined the end of one queue. So every scan got some pages, and almost none finished. Each batch had a goroutine in the runtime's run queue, behind which gets and the leader's report waited for seconds, and the status said `unavailable`.
+
+## Design
+
+| Question | Choice | Rejected on paper |
+| --- | --- | --- |
+| Where does the excess wait? | In the client. A connection has a window each for rows, batches and scans, without a limit until the server has a backlog. | In the server: a refusal costs as much as a get, and a resent batch nearly as much as its frame. |
+| What sizes a window? | Little's law, for a wait of 100 ms. A reply tells its wait at a limiter, and a probe the wait in the socket. | The calls' own latency: a slow disk or link would shrink the window, although it serves in parallel. |
+| Which work starts? | Begun and new operations alternate. New ones stop while a begun one has waited 1/256 of its timeout. | Begun ones always first: a few exports would starve every new scan. |
+| In which order? | Arrival order; recent ones first while a backlog drains. | Always the newest: a closed loop would starve some callers. |
+| Which is refused? | None early, until operations keep starting with under half of their timeout (at most 5 s) left. Then those that have waited 0.5 s. | A fixed bound on the wait, or a prediction: a burst or a stall would fail calls that can succeed. |
+| Callers without a deadline? | They have `Config.Timeout`. Their backlog fails nothing for 55 s, and most later calls pass it. | |
+
+The timeout, the marks and the reply's delay use a header field that release 0.5.0 ignores for rows, so they need no cluster version. A client of 0.5.0 sends no terms, and its scans collapse as before.
+
+## Method
+
+```sh
+go test ./internal/testing/integration -run '^$' -bench Overload -benchtime 1x -timeout 30m
+```
+
+Three servers, the coordinators and any gateway share one core; 64 clients have the others. The load is five times the capacity for 12 s, with a timeout of 5 s, and goodput is that of its second half. The figures are **single runs on three cores of a saturated virtual machine**, on which one binary's capacity varied by a factor of two within minutes. That explains goodput above 100%.
+
+| Call | Goodput at cd21a5b4, % | Now | p99 of the same call from 2 s after the load, ms: then | Now |
+| --- | --- | --- | --- | --- |
+| Scan of 10,000 rows | 0.7 | 106, 154 | 3,888 | 23, 15 |
+| Count of 5,000 rows | 0.3 | 117, 86 | 5,001 | 3, 13 |
+| Batch of 200 rows | 0 | 83 | 5,002 | 25 |
+| Aggregate of 50,000 rows | | 94, 95 | | 45, 39 |
+| Multi-get of 200 rows | | 135, 157 | | 4, 17 |
+| Gateway: batch | 0, at c42a09ec | 116 | 4,868 | 17 |
+| Gateway: filtered scan | 0 unfiltered, at c42a09ec | 96, 206 | 3,779 | 21, 53 |
+| Get; the callers reached only the capacity | 79 | 96 | 1 | 10 |
+| Put; they reached 1.6 times the capacity | | 107 | | 171 |
+
+On an idle machine with 32 cores, three runs of e22a4413 offered 3.3 to 3.7 times the gets and 5 times the puts of a closed loop of 512 callers. Goodput was 265 to 352% and 148 to 185% of that loop, and no call was pending 2 s after the load. Gets beside the puts waited 3 s, so held calls now take turns by method.
+
+With batches at 1.5 times the capacity and 200 regions, the status says `overloaded`. The gets' p99 was 39, 93 and 68 ms in three runs, against a target of 50, with three servers on the one core. The second run gave batches three quarters of the processors, which only multi-gets have kept.
+
+## Each change by itself
+
+| Change | Before | After |
+| --- | --- | --- |
+| A batch takes a turn at each of its servers in one order, instead of one at the fullest window (9c8ae3ff) | At 5 times, the p99 stayed at the timeout, and work lasted 6 s beyond the load | p99 0.9 s; done within 2 s |
+| An aggregate's partitions wait for its first reply, and a server's refusal ends an operation that has not begun (adb21bf3) | 75%; 349 calls pending 2 s after the load | 94%; none |
+| The gateway's waits for memory use the queue (adb21bf3) | 0% of scans and batches | 0% |
+| The gateway's bulk calls run in quanta (a78d41c8) | 0% | 96% of scans, 85% of batches |
+| Rows wait in their connection, not on a goroutine each (07f2106a) | 5% of gets, with callers that lack cores | 27% |
+| A probe discounts the client's own scheduling delay (07f2106a) | 27% | 96% |
+| Behind a backlog, a connection with long scans gets no short page; a waiting page frees its memory; a refused new operation backs off 0.5 s. Not measured apart. | 1,500 clients: 1 to 3 scans a second | 190 to 300, of a capacity of 283 to 552 |
+| A frame's wait for memory counts as queue delay, and back-pressure paces batches | 128 MiB, batches of 80 KB at twice the capacity: get p99 0.7 to 1.3 s | 0.4 to 0.9 s; goodput unchanged, at about half |
+
+## Bulk work beside reads
+
+One server on two cores answered 4,000 gets a second. Get p99 in milliseconds, of consecutive intervals:
+
+| Beside | Calm | During |
+| --- | --- | --- |
+| Counts without a pause | 1.8, 2.1, 1.7 | 2.9, 1.6, 1.7 |
+| A grouped aggregate of decimals | 5.7, 3.4, 4.5 | 4.2, 7.2, 5.6 |
+| An export, limited by its own core | 4.4, 6.9 | 5.5, 4.5 |
+| An aggregate of numbers with 64 digits | 1.7, 1.7, 2.1 | **5.0 to 11** |
+| `import --bulk`, with the replicas on the generator's core | 1.5 to 3.6 | **5.7, 5.7, 6.6** |
+
+Nothing was changed for these. A scan leaves half of the processors idle, and harms reads only if it allocates: the long numbers caused three collections a second. Repair and SQL were not measured.
+
+## The event loop's fairness
+
+The [open question](event-loop-check.md#fairness) was repeated with `GOMAXPROCS=4` on one core, in alternating runs, each with its own release's client. Get p99 in seconds; a dash is a run that its generators ended.
+
+| Servers and rate | 0.5.0 | Loop | Loop that queues behind 16 waiting quanta |
+| --- | --- | --- | --- |
+| Three; a quarter | 4.0, – | 2.1, 1.1 | 2.3, 2.4 |
+| Six; 17.5% | 4.2, 6.4, 2.4 | –, 3.9 | 2.1, 1.0 |
+
+With the client's windows, the loop's complete runs were better than the run of 0.5.0 in their round. The further queue was better in one series and worse in the other, and was not kept. The generators lagged by up to 1.5 s.
+
+## Wrong guesses
+
+- I took a refusal for free. In a round-robin it used its connection's turn, so a connection whose first waiter was stale never got one.
+- I expected the gateway's memory to bound its concurrency enough. It admits hundreds of scans, behind which the connection's reader got each call after its deadline.
+- A closed loop of 512 callers is not the capacity for gets. On an idle machine the open loop achieved three times that, because held calls are pipelined.
+
+## What remains
+
+- **Single rows through a gateway that lacks cores: 0% at about twice the capacity.** Google's clients queue without limit, gRPC's timeout counts from the gateway's read, and a refusal costs a large part of a get. A stream limit would only move that queue. Refusing at the headers while the socket has a backlog might help up to about twice the capacity, and was not built.
+- A large frame that waits for memory delays the gets behind it on its connection.
+- An overload too short to miss a deadline is served in full, so its own calls can outlast it by half their timeout. Without a deadline, 4 s at five times the capacity had 109% of goodput, but the p99 of later scans was **5.3 s**: in a client's queue with two turns a second, some miss their chance to pass. It was 22 s, after 6 s of load, while only the last 0.5 s counted as recent.
+- Gets from disk and single writes that wait for the log shrink no window. Their queues are bounded by memory and by the log's 2 s.
