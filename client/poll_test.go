@@ -255,7 +255,6 @@ func TestWatchOfAStaleServerMovesNoPoll(t *testing.T) {
 		time.Sleep(2 * suspicionDuration)
 		router := &table.client.router
 		poll := router.cache.Load().newPollRequest()
-		poll.SinceVersions[cluster.tableID] = 1 // Any server answers such a poll at once.
 		for range 20 {
 			watch := router.poller.watchServer(router.cache.Load().servers[2].connection, poll, func(watcher *rpc.Client, _ *pb.RouteUpdate) {
 				assert.Nil(t, watcher)
@@ -264,6 +263,7 @@ func TestWatchOfAStaleServerMovesNoPoll(t *testing.T) {
 			isPending, _ := watch.CancelCall()
 			require.True(t, isPending)
 		}
+		require.Zero(t, cluster.services[3].GetCounters().PollCount, "the stale server has begun the poll of a watch")
 	})
 }
 
