@@ -10,28 +10,28 @@ The figures are from a *busy* virtual machine with 32 AMD EPYC cores, unless mar
 
 ## Where the time goes
 
-Microseconds an operation of the mix, from `perf` during 10 s of the whole slice with its own generators. The last column ran beside far more work, and its read p50 was 6 ms against 1.3. A backlog makes every part cheaper, so it overstates the gain. It includes changes to the sorted files too.
+Microseconds an operation of the mix, from `perf` during 10 s of the whole slice with its own generators. Each commit ran once, with a read p50 of 1.3 and 0.9 ms and a p99 of 41 and 38. The whole runs took **50.1 and 42.7 µs**, and their generators 49.6 and 47.1. The later commit has changes to the sorted files too. A run of b744d54a beside far more work took 35.4, because a backlog makes every part cheaper.
 
-| Activity | cd21a5b4 | The same, 10 s after the crash | b744d54a |
-| --- | --- | --- | --- |
-| Receiving: `recvfrom` and TLS | 5.3 | 4.7 | 4.3 |
-| The loop: `epoll_pwait`, frames, dispatch | 4.1 | 4.1 | 3.2 |
-| Gets (65% of the operations): routing and engine | 7.8 | 7.6 | 4.9 |
-| Latest readings (11%) | 3.4 | 3.5 | 1.8 |
-| Long scans (0.04%) | 0.4 | 0.6 | 0.2 |
-| Sending the replies of reads: TLS and `sendto` | 11.5 | 10.7 | 9.3 |
-| Writes (24%): decoding, request ids, log append, memtable | 4.6 | 4.3 | 2.6 |
-| Completing writes, and sending their replies | 4.4 | 4.3 | 3.9 |
-| The log: batches, peers' sockets, journals and syncs | 2.3 | 2.3 | 1.9 |
-| Standbys | 1.2 | 1.5 | 0.8 |
-| Flushes and their copies | 1.0 | 1.6 | 0.7 |
-| Go's scheduler, and stack growth | 1.4 | 1.6 | 1.1 |
-| Interrupts, most of them the clients' delayed acknowledgments | 1.0 | 0.9 | 0.7 |
-| Fresh pages and collections | 0.6 | 1.9 | 0.2 |
-| Leases, reports and the rest | 1.0 | 1.3 | 0.8 |
-| **Total** | **50.0** | **50.9** | **36.5** |
+| Activity | cd21a5b4 | 10 s after the crash | 20507fcd | 10 s after the crash |
+| --- | --- | --- | --- | --- |
+| Receiving: `recvfrom` and TLS | 5.3 | 4.7 | 4.5 | 4.1 |
+| The loop: `epoll_pwait`, frames, dispatch | 4.1 | 4.1 | 3.7 | 3.4 |
+| Gets (65% of the operations): routing and engine | 7.8 | 7.6 | 5.6 | 5.5 |
+| Latest readings (11%) | 3.4 | 3.5 | 2.0 | 2.2 |
+| Long scans (0.04%) | 0.4 | 0.6 | 0.2 | 0.5 |
+| Sending the replies of reads: TLS and `sendto` | 11.5 | 10.7 | 10.3 | 9.7 |
+| Writes (24%): decoding, request ids, log append, memtable | 4.6 | 4.3 | 3.2 | 2.9 |
+| Completing writes, and sending their replies | 4.4 | 4.3 | 4.4 | 4.1 |
+| The log: batches, peers' sockets, journals and syncs | 2.3 | 2.3 | 2.1 | 1.9 |
+| Standbys | 1.2 | 1.5 | 0.9 | 1.3 |
+| Flushes and their copies | 1.0 | 1.6 | 0.7 | 1.4 |
+| Go's scheduler, and stack growth | 1.4 | 1.6 | 1.3 | 1.4 |
+| Interrupts, most of them the clients' delayed acknowledgments | 1.0 | 0.9 | 0.9 | 0.8 |
+| Fresh pages and collections | 0.6 | 1.9 | 0.0 | 0.7 |
+| Leases, reports and the rest | 1.0 | 1.3 | 1.0 | 1.4 |
+| **Total** | **50.0** | **50.9** | **40.8** | **41.4** |
 
-Across those rows of the first column, the skiplist had 2.9, TLS 3.5, request ids 0.7, clock reads 0.3 and metrics 0.2. A server allocates about 500 bytes an operation, a third of them for memtables and request ids that it keeps.
+Across those rows of the first column, the skiplist had 2.9, TLS 3.5, request ids 0.7, clock reads 0.3 and metrics 0.2. A server allocates about 500 bytes an operation, two fifths of them for memtables and request ids that it keeps.
 
 ## Roofline
 
@@ -43,7 +43,7 @@ Across those rows of the first column, the skiplist had 2.9, TLS 3.5, request id
 | `recvfrom`, and the acknowledgments that it sends | 3.1 |
 | `epoll_pwait` and interrupts | 2.3 |
 
-Each request is one packet in and one out, on a socket that no cache has. That leaves 11 µs of the target for TLS, the engine, three syncs and all background work, which take 20 to 25. A real network has no second and third row, but a driver instead.
+Each request is one packet in and one out, on a socket that no cache has. That leaves 11 µs of the target for TLS, the engine, three syncs and all background work, which now take 22. A real network has no second and third row, but a driver instead.
 
 The rest is cache misses of about 0.2 µs, one after another. The remedy is fewer of them, or several at once.
 
@@ -60,6 +60,8 @@ The rest is cache misses of about 0.2 µs, one after another. The remedy is fewe
 | The client's first four calls outside a map | The map had 1.3 µs of a profile, and its replacement has 0.3. |
 | Replies on half of the processors (b744d54a) | 1,000 writers in closed loops kept 1.87 of two cores busy against 1.81, for 86,000 writes a second against 77,000 (medians of seven windows, which overlap). |
 
+One server at 55,000 a second took 37 to 53 µs (median 43) at 20507fcd, against 43 to 67 (median 54) at cd21a5b4, in seven alternating windows of 3 s. Five earlier ones gave medians of 39 and 44. Other work stalled both, so their latencies are void.
+
 ### The tree
 
 A search of the skiplist visited about twenty nodes. Its hints helped only while a key's prefix recurred within one memtable, and no read used them. A page of the tree has 32 keys as 8-byte digests after a common prefix, so a search waits for one round of misses a level, and one more for keys with equal digests.
@@ -68,7 +70,7 @@ Readers still take no lock and never wait for the writer. Slots are only appende
 
 ### Prefetching
 
-Go has no prefetch, so package `prefetch` has one loop of assembly for amd64 and arm64. Unlike a load, it needs no lock and keeps nothing alive, so a list holds plain addresses and may be stale. A region rebuilds its lists every 32 requests. The addresses of a session's keys still come from reflection on `crypto/tls`. They are 28 of a connection's 57 lines, so that stays.
+Go has no prefetch, so package `prefetch` has one loop of assembly for amd64 and arm64. Unlike a load, it needs no lock and keeps nothing alive, so a list holds plain addresses and may be stale. A region rebuilds its lists every 32 requests. The addresses of a session's keys still come from reflection on `crypto/tls`. They are half of a connection's lines, so that stays.
 
 ### Writes on several cores
 
@@ -80,7 +82,7 @@ None of these was committed.
 
 | Prototype | Result |
 | --- | --- |
-| Up to 8 or 16 ready connections in stages: all reads, all handlers, all sends. The median request shares a group with 11 others. | 0.4 to 1.3 ± 0.5 µs, and no more than taking the group without stages, which only starts fewer workers. |
+| Up to 8 or 16 ready connections in stages: all reads, all handlers, all sends. The median request shares a group with 8 others. | 0.4 to 1.3 ± 0.5 µs, and no more than taking the group without stages, which only starts fewer workers. |
 | The keys of a session prefetched later, in two rounds; the next connection's list; a key's hash slot | Each within ±0.3 µs |
 | A connection's list before a write's reply | −0.3 to 0.5 ± 0.6 µs a write |
 | No second call of `tls.Conn.Read` after a whole record | 0.05 ± 0.1 µs, and 24 bytes |
