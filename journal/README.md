@@ -80,6 +80,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [The order of recovery](recovery-order.md)
 - [Tracing the failovers that missed their targets](failover-traces.md)
 - [A takeover in one small transaction](constant-time-takeover.md)
+- [Why a crash slowed the survivors' regions](crash-herd.md)
 - [Slow machines](slow-machines.md)
 - [One health state and one decision](server-health.md)
 - [One client's scans and the others](fair-clients.md)

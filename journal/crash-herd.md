@@ -59,7 +59,7 @@ I suspected the runtime's idle mark workers, which steal no goroutine from the e
 | The loop yields after each request | 8.6; 8.3 |
 | Both | 9.4; 7.7 |
 
-In a third, noisier series, eight processors gave 22 ms, no added processor 19, one 19, and no collection 10. None was kept. The traces show the loop's threads "running" for 4 to 9 ms, so they probably wait in the kernel behind a marking thread. Collections are therefore made rarer:
+In a third, noisier series, eight processors gave 22 ms, no added processor 19, one 19, and no collection 10. The last variant had the fewest long stalls in four short series, so I repeated it with spare cores, 158 times each: 5.4 ms against 5.7, and 96 slow reads against 58. None was kept, and a collection on spare cores caused no burst. The traces show the loop's threads "running" for 4 to 9 ms, so they probably wait in the kernel behind a marking thread. Collections are therefore made rarer:
 
 - A large heap is collected 256 MiB before its goal, not after 65% of its headroom. With 3 GB live that is 2.7 GB of allocation instead of 1.95. The resident memory can rise by the difference, within the budget.
 - The repair of the logs allocated each byte eight times, and caused a collection 15 s after the crash. With pooled buffers, three servers allocated 793 MB instead of 1,883 in those 13 s (one run each).
@@ -70,7 +70,9 @@ It was 0.9 ms in the quietest scaled run and 7 in others, so that machine cannot
 
 ## A silent machine
 
-A paused server had a longest read of 111 and 115 ms (scaled), against a target of 100. The silence timeout was 60 to 65 ms, the fence began at 68 and the routes were out at 88 to 91. The clients then took 22 to 25 ms, because each has two or three requests to resend. A shorter timeout was not tried: its margin is what keeps a stall from becoming a failover.
+A paused server had a longest read of 111 and 115 ms (scaled), against a target of 100. The silence timeout was 60 to 65 ms, the fence began at 68 and the routes were out at 88 to 91. The clients then took 22 to 25 ms, because each has two or three requests to resend.
+
+On the idle machine, the whole slice with a pause had a longest read of 198, 196 and 122 ms at ebdb67a0, against 2,038 (on a contended host), 505 and 447 with 0.5.0. **The target is missed.** That second had 12,800 to 19,200 slow gets, and the other regions a p99 of 16 to 29 ms. Those runs were not traced. The timeout is 50 ms plus four times the server's own recent stalls, so it was probably longer there. A shorter one was not tried: its margin is what keeps a stall from becoming a failover.
 
 ## Many tables and regions
 
