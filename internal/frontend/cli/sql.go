@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
@@ -37,7 +38,10 @@ func newSQLCommand() *cobra.Command {
 		if len(statements) == 0 {
 			return errors.New("QUERY has no statement")
 		}
-		session := sql.NewEngine(sql.Options{StatementMemoryBytes: int64(*memoryMiB) << 20}).NewSession(sql.SessionOptions{Database: sql.NewDatabase(run.client)})
+		session := sql.NewEngine(sql.Options{StatementMemoryBytes: int64(*memoryMiB) << 20}).NewSession(sql.SessionOptions{
+			Database: sql.NewDatabase(run.client), FindRelation: catalog.FindRelation,
+			Extension: &catalog.Catalog{UserName: "regiondb", DatabaseName: "regiondb", ListTables: run.client.ListTables},
+		})
 		for _, parsed := range statements {
 			statement, err := session.Prepare(run.ctx, parsed, nil)
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
@@ -94,7 +95,7 @@ var activityRelation = &sql.VirtualRelation{
 			}
 			host, _, _ := net.SplitHostPort(other.socket.RemoteAddr().String())
 			rows = append(rows, []value.Value{
-				value.NewText(other.databaseName), value.NewInteger(int64(other.processID)), value.NewText(other.userName),
+				value.NewText(other.DatabaseName), value.NewInteger(int64(other.processID)), value.NewText(other.UserName),
 				value.NewText(current.applicationName), value.NewText(host), convertTime(other.startTime),
 				convertTime(current.queryStart), convertTime(current.changeTime), value.NewText(state), value.NewText(current.query),
 			})
@@ -110,11 +111,11 @@ func convertTime(instant time.Time) value.Value {
 	return value.NewInteger(instant.UnixMicro())
 }
 
-func (c *connection) findRelation(schemaName, name string) *sql.VirtualRelation {
+func findRelation(schemaName, name string) *sql.VirtualRelation {
 	if name == "pg_stat_activity" && (schemaName == "" || schemaName == "pg_catalog") {
 		return activityRelation
 	}
-	return nil
+	return catalog.FindRelation(schemaName, name)
 }
 
 func getConnection(evaluation *value.Context) *connection {

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
@@ -52,11 +53,11 @@ type connection struct {
 	stream net.Conn
 	output []byte
 
-	identity               transport.Identity
-	userName, databaseName string
-	processID              uint32
-	secretKey              [4]byte
-	startTime              time.Time
+	catalog.Catalog
+	identity  transport.Identity
+	processID uint32
+	secretKey [4]byte
+	startTime time.Time
 
 	session        *sql.Session
 	reportedValues [len(reportedSettings)]string
@@ -161,10 +162,11 @@ func (c *connection) startSession() bool {
 
 func (c *connection) applyStartupMessage(startup *pgproto3.StartupMessage) {
 	// The certificate decides the rights, whatever user the caller names.
-	c.userName = cmp.Or(c.identity.Name, startup.Parameters["user"])
-	c.databaseName = cmp.Or(startup.Parameters["database"], startup.Parameters["user"])
+	c.UserName = cmp.Or(c.identity.Name, startup.Parameters["user"])
+	c.DatabaseName = cmp.Or(startup.Parameters["database"], startup.Parameters["user"])
 	database := callerDatabase{c.server, transport.Identity{Name: c.identity.Name, Role: c.identity.Role}}
-	c.session = c.server.engine.NewSession(sql.SessionOptions{Database: database, FindRelation: c.findRelation, Extension: c, Deallocate: c.deallocateStatements})
+	c.ListTables = database.listTables
+	c.session = c.server.engine.NewSession(sql.SessionOptions{Database: database, FindRelation: findRelation, Extension: c, Deallocate: c.deallocateStatements})
 	for option := range strings.FieldsSeq(startup.Parameters["options"]) {
 		if option != "-c" {
 			name, text, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "--"), "-c"), "=")

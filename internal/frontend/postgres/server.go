@@ -178,3 +178,7 @@ func (d callerDatabase) FindSchema(ctx context.Context, tableName string, mustRe
 func (d callerDatabase) SelectRows(ctx context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
 	return d.getCurrent().SelectRows(ctx, tableName, query)
 }
+
+func (d callerDatabase) listTables(ctx context.Context) ([]client.TableInfo, error) {
+	return d.getCurrent().client.ListTables(ctx)
+}

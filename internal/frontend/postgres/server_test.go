@@ -50,6 +50,9 @@ func TestQueriesHaveTheRightsAndLimitsOfTheCaller(t *testing.T) {
 		billing, dashboard := f.openConnection(billingConfig), f.openConnection(dashboardConfig)
 		require.Equal(t, "7.250", runQuery(billing, readOneRow))
 		require.Equal(t, "42P01", runQuery(dashboard, readOneRow))
+		const listTables = "SELECT current_user, (SELECT table_name FROM information_schema.tables), to_regclass('readings')"
+		require.Equal(t, "billing|readings|readings", runQuery(billing, listTables))
+		require.Equal(t, "dashboard||", runQuery(dashboard, listTables))
 
 		require.NoError(t, f.native.SetClientLimit(t.Context(), "billing", 3))
 		time.Sleep(time.Second)

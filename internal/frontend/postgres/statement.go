@@ -291,7 +291,7 @@ func (c *connection) finishPortal(p *portal) {
 		p.cancel()
 	}
 	if p.duration >= slowQueryDuration {
-		c.server.config.Logger.Warn("slow query", "client", c.userName, "pid", c.processID, "duration_ms", p.duration.Milliseconds(),
+		c.server.config.Logger.Warn("slow query", "client", c.UserName, "pid", c.processID, "duration_ms", p.duration.Milliseconds(),
 			"row_count", p.rowCount, "error", p.err, "query", p.statement.text)
 	}
 	p.duration = 0

@@ -15,6 +15,9 @@ type selectCalls struct {
 	aggregates   []*aggregateCall
 	windows      []*windowNode
 	namedWindows map[string]*ast.WindowDef
+	sets         []*functionNode
+	// allowedSetCall is the node of the current output column that may return a set.
+	allowedSetCall ast.Node
 }
 
 func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
@@ -39,7 +42,10 @@ func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
 		resolved.function.IsWindow && tree.Over == nil || aggregate == nil && !resolved.function.IsWindow && tree.Over != nil {
 		panic(value.Errorf(value.WrongObjectType, "the *, DISTINCT, ORDER BY, WITHIN GROUP, FILTER or OVER clauses do not fit the function %s", name))
 	}
-	refuseIf(resolved.function.Generate != nil, name+" outside FROM")
+	if resolved.function.Generate != nil {
+		refuseIf(s.calls == nil || s.calls.allowedSetCall != tree, name+" inside an expression")
+		return b.addSetCall(s.calls, &resolved)
+	}
 	if resolved.function.Call != nil {
 		return b.buildExpression(resolved)
 	}

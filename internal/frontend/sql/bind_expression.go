@@ -61,6 +61,9 @@ func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 	case *ast.ParamRef:
 		return b.bindParameter(tree.Number)
 	case *ast.ColumnRef:
+		if subscripted := splitSubscript(tree); subscripted != nil {
+			return b.bindExpression(s, subscripted)
+		}
 		return b.resolveColumn(s, getNames(tree.Fields))
 	case *ast.TypeCast:
 		return b.bindCast(s, tree)
@@ -88,8 +91,11 @@ func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 		refuseIf(len(getItems(tree.Elements)) == 0, "an empty ARRAY[] without a cast")
 		return b.resolveCall(function.ArrayName, b.unifyTypes("ARRAY", b.bindExpressions(s, getItems(tree.Elements)))...)
 	case *ast.A_Indirection:
+		if field, isField := tree.Indirection.Items[0].(*ast.String); isField && len(tree.Indirection.Items) == 1 {
+			return b.resolveCall(function.FieldPrefix+field.SVal, b.bindExpression(s, tree.Arg))
+		}
 		subscript, isSubscript := tree.Indirection.Items[0].(*ast.A_Indices)
-		refuseIf(!isSubscript || subscript.IsSlice || len(tree.Indirection.Items) > 1, "a field, a slice or a second subscript")
+		refuseIf(!isSubscript || subscript.IsSlice || len(tree.Indirection.Items) > 1, "a slice, or a second subscript or field,")
 		return b.resolveCall(function.SubscriptName, b.bindExpression(s, tree.Arg), b.assignNumber(b.bindExpression(s, subscript.Uidx), value.Int4))
 	case *ast.SQLValueFunction:
 		return b.bindValueFunction(tree)
@@ -99,6 +105,15 @@ func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 		return b.bindSubLink(s, tree)
 	}
 	panic(value.Unsupportedf("an expression of kind %s", strings.TrimPrefix(fmt.Sprintf("%T", tree), "*ast.")))
+}
+
+// splitSubscript returns column[index] in the form of (column)[index], and nil for a reference without a subscript.
+func splitSubscript(reference *ast.ColumnRef) ast.Node {
+	fields := reference.Fields.Items
+	if _, isSubscript := fields[len(fields)-1].(*ast.A_Indices); !isSubscript {
+		return nil
+	}
+	return &ast.A_Indirection{Arg: ast.NewColumnRef(fields[:len(fields)-1]...), Indirection: ast.NewNodeList(fields[len(fields)-1])}
 }
 
 // getNumberText returns "" unless tree is a number with any minus signs, which are part of a literal.

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -106,12 +107,16 @@ func (b *binder) bindFunctionScan(s *scope, tree *ast.RangeFunction) relation {
 	refuseIf(!isCall || call.AggStar || call.AggDistinct || call.AggOrder != nil || call.FuncVariadic, "this expression in FROM")
 	name := getSystemName(call.Funcname)
 	resolved := b.resolveFunction(name, b.bindExpressions(s, getItems(call.Args)))
-	refuseIf(resolved.function.Generate == nil, name+" in FROM")
+	refuseIf(resolved.function.Generate == nil && resolved.function.Call == nil || call.Over != nil || call.AggFilter != nil, name+" in FROM")
 	if tree.Alias != nil {
 		name = tree.Alias.AliasName
 	}
 	output := b.newSlot(name, resolved.resultType)
-	return applyAlias(relation{plan: &functionNode{call: &resolved, output: output}, columns: []namedExpression{{name, output}}}, name, tree.Alias)
+	var plan node = &functionNode{call: &resolved, output: output}
+	if resolved.function.Call != nil {
+		plan = &projectNode{input: newSingleRow(), outputs: []*expression{output}, sources: []*expression{b.buildExpression(resolved)}}
+	}
+	return applyAlias(relation{plan: plan, columns: []namedExpression{{cmp.Or(resolved.function.OutputName, name), output}}}, name, tree.Alias)
 }
 
 func (b *binder) bindJoin(s, lateral *scope, left relation, tree *ast.JoinExpr) relation {

@@ -46,7 +46,7 @@ func (b *binder) bindUntypedQuery(s *scope, statement ast.Node) (query relation)
 	case len(getItems(tree.ValuesLists)) > 0:
 		query = b.sortOutputs(b.bindValues(s.newChild(nil), tree.ValuesLists.Items), tree.SortClause)
 	default:
-		query = b.bindSelect(s, moveSetFunction(tree))
+		query = b.bindSelect(s, tree)
 	}
 	if tree.LimitCount != nil || tree.LimitOffset != nil {
 		bindCount := func(count ast.Node) *expression {
@@ -129,22 +129,6 @@ func (b *binder) removeDuplicates(query *relation, order []*expression) {
 	query.plan = group
 }
 
-// moveSetFunction returns SELECT generate_series(...) AS x as SELECT x FROM generate_series(...) AS x.
-func moveSetFunction(tree *ast.SelectStmt) *ast.SelectStmt {
-	if len(getItems(tree.FromClause)) > 0 || len(getItems(tree.TargetList)) != 1 || tree.WhereClause != nil || tree.GroupClause != nil || tree.HavingClause != nil {
-		return tree
-	}
-	target := tree.TargetList.Items[0].(*ast.ResTarget)
-	call, isCall := target.Val.(*ast.FuncCall)
-	if !isCall || call.Over != nil || call.AggFilter != nil || !slices.Contains([]string{"generate_series", "unnest"}, getSystemName(call.Funcname)) {
-		return tree
-	}
-	moved, name := *tree, getTargetName(target)
-	moved.FromClause = ast.NewNodeList(&ast.RangeFunction{Functions: ast.NewNodeList(ast.NewNodeList(call)), Alias: &ast.Alias{AliasName: name}})
-	moved.TargetList = ast.NewNodeList(ast.NewResTarget(name, ast.NewColumnRef(ast.NewString(name))))
-	return &moved
-}
-
 func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	s := &scope{relation: b.bindFrom(outer, getItems(tree.FromClause)), parent: outer}
 	query := relation{plan: newFilter(s.plan, b.bindClause(s, "WHERE", tree.WhereClause))}
@@ -177,6 +161,10 @@ func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 		return bindKey(key)
 	})
 
+	if len(calls.sets) > 0 {
+		refuseIf(len(groupKeys)+len(calls.aggregates)+len(calls.windows)+len(distinctKeys) > 0 || having != nil, "a set-returning function with groups, windows or DISTINCT ON")
+		query.plan = &setNode{input: query.plan, calls: calls.sets}
+	}
 	if len(groupKeys) > 0 || len(calls.aggregates) > 0 || having != nil {
 		group := b.newAggregateNode(query.plan, groupKeys, calls.aggregates)
 		readGroups := b.newGroupReader(group, calls)
@@ -248,6 +236,10 @@ func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpre
 				checkColumnCount(len(columns))
 				continue
 			}
+		}
+		s.calls.allowedSetCall = removeParentheses(target.Val)
+		if field, isField := s.calls.allowedSetCall.(*ast.A_Indirection); isField {
+			s.calls.allowedSetCall = removeParentheses(field.Arg)
 		}
 		bound := b.bindExpression(s, target.Val)
 		b.addLiterals(bound)

@@ -26,10 +26,16 @@ func findColumnName(tree ast.Node) (name, fallback string) {
 		if last, isName := tree.Fields.Items[tree.Fields.Len()-1].(*ast.String); isName {
 			return last.SVal, ""
 		}
+		if subscripted := splitSubscript(tree); subscripted != nil {
+			return findColumnName(subscripted)
+		}
 		refuseIf(true, "a subquery of * without an alias")
 	case *ast.FuncCall:
 		return getSystemName(tree.Funcname), ""
 	case *ast.A_Indirection:
+		if field, isField := tree.Indirection.Items[0].(*ast.String); isField {
+			return field.SVal, ""
+		}
 		return findColumnName(tree.Arg)
 	case *ast.CollateClause:
 		return findColumnName(tree.Arg)

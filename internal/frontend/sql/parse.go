@@ -161,7 +161,7 @@ func getNames(list *ast.NodeList) []string {
 // getSystemName returns the name of a function, operator, type or collation, which may be qualified by pg_catalog.
 func getSystemName(list *ast.NodeList) string {
 	names := getNames(list)
-	if len(names) > 2 || len(names) == 2 && names[0] != "pg_catalog" {
+	if len(names) > 2 || len(names) == 2 && names[0] != "pg_catalog" && (names[0] != "information_schema" || !strings.HasPrefix(names[1], "_pg_")) {
 		panic(value.Unsupportedf("%.64s.%.64s", names[0], names[1]))
 	}
 	return names[len(names)-1]

@@ -62,7 +62,7 @@ func findColumn(columns []namedExpression, name string) (found *expression) {
 
 // resolveColumn takes a column's name, after those of its table and schema if they are written.
 func (b *binder) resolveColumn(s *scope, names []string) *expression {
-	refuseIf(len(names) > 3 || len(names) == 3 && names[0] != "public", "a column that is qualified by a database, or a schema other than public,")
+	refuseIf(len(names) > 3 || len(names) == 3 && !slices.Contains([]string{"public", "pg_catalog", "information_schema"}, names[0]), "a column that is qualified by a database, or by this schema,")
 	names = names[max(len(names)-2, 0):]
 	if found := b.findInScope(s, names); found != nil {
 		return found

@@ -43,6 +43,8 @@ var knownSettings = func() map[string]setting {
 		{"transaction_read_only", "on", "on|off|true|false", false},
 		{"default_transaction_read_only", "on", "on|off|true|false", false},
 		{"transaction_deferrable", "off", "on|off|true|false", false},
+		{name: "default_table_access_method", initial: "heap"},
+		{name: "max_index_keys", initial: "32"},
 		{name: "server_encoding", initial: "UTF8"},
 		{name: "server_version", initial: "15.0"},
 		{name: "server_version_num", initial: "150000"},

@@ -65,8 +65,7 @@ func init() {
 	for _, operand := range []*value.Type{
 		value.Text, value.Int2, value.Int4, value.Int8, value.Numeric, value.Float8, value.Date, value.Time, value.Timestamp, value.Timestamptz, value.IntervalType,
 	} {
-		defineAggregate("min", operand, chooseExtreme(-1), operand)
-		defineAggregate("max", operand, chooseExtreme(1), operand)
+		DefineExtremes(operand)
 	}
 	defineAggregate("bool_and every", value.Boolean, chooseExtreme(-1), value.Boolean)
 	defineAggregate("bool_or", value.Boolean, chooseExtreme(1), value.Boolean)
@@ -216,4 +215,10 @@ func definePercentiles() {
 		}
 		return rows[bestStart][0]
 	}}, AnyElement)
+}
+
+// DefineExtremes defines min and max of a type, by value.Compare.
+func DefineExtremes(operand *value.Type) {
+	defineAggregate("min", operand, chooseExtreme(-1), operand)
+	defineAggregate("max", operand, chooseExtreme(1), operand)
 }

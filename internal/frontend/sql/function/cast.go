@@ -32,7 +32,7 @@ func ReturnArgument(_ *value.Context, a []value.Value) value.Value { return a[0]
 
 // IsImplicit reports whether from converts to to without a written cast.
 func IsImplicit(from, to *value.Type) bool {
-	if from.Element != nil && to.Element != nil {
+	if from.Element != nil && to.Element != nil && to == to.Element.Array {
 		return IsImplicit(from.Element, to.Element)
 	}
 	return from == to || from == value.Unknown || casts[[2]*value.Type{from, to}].isImplicit

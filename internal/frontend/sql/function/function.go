@@ -29,9 +29,11 @@ type Function struct {
 	AcceptsNulls bool
 	Call         Implementation
 	// Generate emits the rows of a set-returning function until emit returns false.
-	Generate  func(c *value.Context, arguments []value.Value, emit func(value.Value) bool)
-	Aggregate *Aggregate
-	IsWindow  bool
+	Generate func(c *value.Context, arguments []value.Value, emit func(value.Value) bool)
+	// OutputName, if set, names the column of Generate in FROM.
+	OutputName string
+	Aggregate  *Aggregate
+	IsWindow   bool
 }
 
 // Pseudo-types of parameters and results.

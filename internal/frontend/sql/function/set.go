@@ -54,12 +54,6 @@ func init() {
 	Define("cardinality", value.Int4, func(_ *value.Context, a []value.Value) value.Value {
 		return value.NewInteger(int64(len(a[0].GetElements())))
 	}, AnyArray)
-	Define(SubscriptName, AnyElement, func(_ *value.Context, a []value.Value) value.Value {
-		if elements, position := a[0].GetElements(), a[1].GetInteger(); position >= 1 && position <= int64(len(elements)) {
-			return elements[position-1]
-		}
-		return value.Null
-	}, AnyArray, value.Int4)
 	Register(Function{Name: ArrayName, Parameters: []*value.Type{AnyElement}, Result: AnyArray, IsVariadic: true, AcceptsNulls: true,
 		Call: func(_ *value.Context, a []value.Value) value.Value {
 			checkTextBytes(int64(value.CountBytes(a...)))

@@ -157,3 +157,11 @@ SELECT CASE 'a' WHEN 'a' THEN NULL END, CASE WHEN NULL THEN 1 ELSE 2.0 END, CASE
 SELECT interval '1 MINUTE 2 Seconds', interval '1.5 months', interval '0.1 days', interval '1:2', interval '100:00:00', interval '-0:0:1', interval '+1 day -1:00', interval '1 week 1 day', interval '1.0000005 s', interval '2.5 ms', interval '1.5 us'
 SELECT m.serial, l.* FROM meters m JOIN LATERAL (SELECT time FROM readings r WHERE r.meter_id = m.meter_id ORDER BY time DESC LIMIT 1) l ON m.feeder_id = 7
 SELECT date_part('epoch', g * interval '1 year -2 mons 3 days -04:05:06.7' / 7) FROM generate_series(1, 50) g
+-- Sets in a select list, and arrays
+SELECT feeder_id, generate_series(1, feeder_id, 3), unnest(ARRAY[name, NULL]), generate_subscripts(ARRAY[7, 8, 9], 1) FROM feeders
+SELECT * FROM (SELECT feeder_id, generate_series(2, feeder_id) AS g FROM feeders) s WHERE g > 3 AND feeder_id < 7 ORDER BY g DESC, 1 LIMIT 4
+SELECT count(*) FROM (SELECT unnest(ARRAY[1, 2]), generate_series(1, NULL::int) FROM feeders) s
+SELECT DISTINCT unnest(string_to_array(serial, '-')) FROM meters
+SELECT generate_series(1, 1000000000), generate_series(1, 2) LIMIT 3
+SELECT s, array_lower(s, 1), array_upper(s, 1), array_length(s, 1), array_length(s, 2), array_to_string(s || ARRAY[NULL, 'z'], '+'), s || NULL::text[] FROM (VALUES ('a,,ä', ','), ('', ','), ('ab', ''), ('aä', NULL), (NULL, ',')) v (t, d), string_to_array(t, d) s
+SELECT s[2], v.s[1] FROM (VALUES (ARRAY[1, 2])) v (s)

@@ -15,7 +15,8 @@ SELECT 1 INTERSECT SELECT 1
 SELECT 1 EXCEPT ALL SELECT 1
 WITH RECURSIVE a AS (SELECT 1) SELECT * FROM a
 SELECT * FROM generate_series(1, 2) WITH ORDINALITY
-SELECT 1, generate_series(1, 2)
+SELECT 1 + generate_series(1, 2)
+SELECT count(*), generate_series(1, 2)
 SELECT sum(feeder_id) OVER (ORDER BY name GROUPS 1 PRECEDING) FROM feeders
 SELECT sum(feeder_id) OVER (ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM feeders
 SELECT (SELECT max(f.feeder_id)) FROM feeders f

@@ -1,0 +1,1 @@
+select kwh from readings limit 0
