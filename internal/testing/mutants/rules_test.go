@@ -213,7 +213,7 @@ var mutants = []mutant{
 	},
 	{
 		"a gateway's caller has only its own rights",
-		"frontend/bigtable/access.go", "cluster, err = s.delegates.getClient(identity)", "",
+		"frontend/bigtable/access.go", "return s.delegates.getClient(identity)", "return s.getOwnClient(), nil",
 		"frontend/bigtable", "EveryMethodChecksItsRight",
 	},
 	{
