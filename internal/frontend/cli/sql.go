@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -38,6 +39,10 @@ func newSQLCommand() *cobra.Command {
 		if len(statements) == 0 {
 			return errors.New("QUERY has no statement")
 		}
+		// Without a limit, garbage would double the memory of a statement that is near its budget.
+		previousLimit := debug.SetMemoryLimit(-1)
+		debug.SetMemoryLimit(min(previousLimit, int64(*memoryMiB)<<20+baseMemoryBytes))
+		defer debug.SetMemoryLimit(previousLimit)
 		session := sql.NewEngine(sql.Options{StatementMemoryBytes: int64(*memoryMiB) << 20}).NewSession(sql.SessionOptions{
 			Database: sql.NewDatabase(run.client), FindRelation: catalog.FindRelation,
 			Extension: &catalog.Catalog{UserName: "regiondb", DatabaseName: "regiondb", ListTables: run.client.ListTables},

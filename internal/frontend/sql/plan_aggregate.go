@@ -109,17 +109,32 @@ func (b *builder) newAggregateNode(input node, keys []*expression, calls []*aggr
 // A groupTable holds the keys and the accumulators of each group, in the order of their first rows.
 type groupTable struct {
 	*aggregateNode
-	x            *execution
-	memory       memoryAccount
-	groupCount   int
+	x          *execution
+	memory     memoryAccount
+	groupCount int
+	chunks     []groupChunk
+	indexes    map[string]int
+	key        []byte
+}
+
+// A groupChunk holds up to chunkGroupCount groups. Growing one slice of all groups would take up to three times their memory.
+type groupChunk struct {
 	keyValues    []value.Value
 	accumulators []accumulator
-	indexes      map[string]int
-	key          []byte
+}
+
+const chunkGroupCount = 256
+
+func (t *groupTable) getKeyValues(group int) []value.Value {
+	return t.chunks[group/chunkGroupCount].keyValues[group%chunkGroupCount*len(t.keys):]
+}
+
+func (t *groupTable) getAccumulators(group int) []accumulator {
+	return t.chunks[group/chunkGroupCount].accumulators[group%chunkGroupCount*len(t.calls):]
 }
 
 func (n *aggregateNode) emitRows(x *execution, emit func() bool) bool {
-	table := groupTable{aggregateNode: n, x: x, memory: memoryAccount{budget: x.memory}}
+	table := groupTable{aggregateNode: n, x: x, memory: memoryAccount{budget: x.memory}, chunks: make([]groupChunk, 1)}
 	defer table.memory.releaseAll()
 	if len(n.keys) == 0 {
 		table.findGroup()
@@ -128,9 +143,9 @@ func (n *aggregateNode) emitRows(x *execution, emit func() bool) bool {
 		if table.isRunComplete() && !table.emitGroups(emit) {
 			return false
 		}
-		group := table.findGroup()
+		accumulators := table.getAccumulators(table.findGroup())
 		for index, call := range n.calls {
-			table.accumulators[group*len(n.calls)+index].addRow(x, call, &table.memory)
+			accumulators[index].addRow(x, call, &table.memory)
 		}
 		return true
 	}) && table.emitGroups(emit)
@@ -139,7 +154,7 @@ func (n *aggregateNode) emitRows(x *execution, emit func() bool) bool {
 // isRunComplete reports whether the current row has other run keys than the groups, which no later row can then belong to.
 func (t *groupTable) isRunComplete() bool {
 	for _, index := range t.runKeyIndexes {
-		if t.groupCount > 0 && value.Compare(t.x.evaluate(t.keys[index]), t.keyValues[index]) != 0 {
+		if t.groupCount > 0 && value.Compare(t.x.evaluate(t.keys[index]), t.chunks[0].keyValues[index]) != 0 {
 			return true
 		}
 	}
@@ -160,8 +175,12 @@ func (t *groupTable) findGroup() int {
 	} else if t.groupCount > 0 {
 		return 0
 	}
-	t.keyValues, t.accumulators = t.x.appendValues(doubleIfFull(t.keyValues, len(t.keys)), t.keys), append(doubleIfFull(t.accumulators, len(t.calls)), make([]accumulator, len(t.calls))...)
-	t.memory.addRow(t.keyValues[t.groupCount*len(t.keys):])
+	if t.groupCount == len(t.chunks)*chunkGroupCount {
+		t.chunks = append(t.chunks, groupChunk{make([]value.Value, 0, chunkGroupCount*len(t.keys)), make([]accumulator, 0, chunkGroupCount*len(t.calls))})
+	}
+	chunk := &t.chunks[len(t.chunks)-1]
+	chunk.keyValues, chunk.accumulators = t.x.appendValues(chunk.keyValues, t.keys), append(chunk.accumulators, make([]accumulator, len(t.calls))...)
+	t.memory.addRow(t.getKeyValues(t.groupCount))
 	t.memory.addBytes(len(t.key) + len(t.calls)*int(unsafe.Sizeof(accumulator{})))
 	t.groupCount++
 	return t.groupCount - 1
@@ -172,10 +191,10 @@ func (t *groupTable) emitGroups(emit func() bool) bool {
 	for group := range t.groupCount {
 		t.x.checkCanceled()
 		for index, output := range t.keyOutputs {
-			t.x.slots[output.slot] = t.keyValues[group*len(t.keys)+index]
+			t.x.slots[output.slot] = t.getKeyValues(group)[index]
 		}
 		for index, call := range t.calls {
-			t.x.slots[call.result.slot] = t.accumulators[group*len(t.calls)+index].computeResult(t.x, call)
+			t.x.slots[call.result.slot] = t.getAccumulators(group)[index].computeResult(t.x, call)
 		}
 		if !emit() {
 			return false
@@ -185,7 +204,8 @@ func (t *groupTable) emitGroups(emit func() bool) bool {
 		t.indexes = nil // Clearing a large map for each short run would be slow.
 	}
 	t.memory.releaseAll()
-	t.groupCount, t.keyValues, t.accumulators = 0, t.keyValues[:0], t.accumulators[:0]
+	t.groupCount, t.chunks = 0, slices.Delete(t.chunks, 1, len(t.chunks))
+	t.chunks[0] = groupChunk{t.chunks[0].keyValues[:0], t.chunks[0].accumulators[:0]}
 	return true
 }
 

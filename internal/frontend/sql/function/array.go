@@ -51,7 +51,7 @@ func splitText(_ *value.Context, a []value.Value) value.Value {
 		return value.NewArray([]value.Value{a[0]})
 	}
 	checkTextBytes(int64(strings.Count(text, separator) * value.CountBytes(value.Null)))
-	return value.NewArray(mapSlice(strings.Split(text, separator), value.NewText))
+	return value.NewArray(mapSlice(strings.Split(text, separator), func(part string) value.Value { return value.NewSubstring(part, text) }))
 }
 
 func init() {

@@ -82,7 +82,7 @@ func FindModifier(to *value.Type, modifiers []int64) *Function {
 		}
 	case to == value.Varchar && len(modifiers) == 1 && modifiers[0] >= 1 && modifiers[0] <= 10<<20:
 		modifier.Call = func(_ *value.Context, a []value.Value) value.Value {
-			return value.NewText(sliceCharacters(a[0].GetText(), 0, a[1].GetInteger()))
+			return value.NewSubstring(sliceCharacters(a[0].GetText(), 0, a[1].GetInteger()), a[0].GetText())
 		}
 	default:
 		panic(value.Unsupportedf("type %s with the modifiers %v", to, modifiers))

@@ -50,7 +50,7 @@ func joinTexts(values []value.Value, separator string) string {
 
 func defineText(names string, compute func(text string, a []value.Value) string, furtherParameters ...*value.Type) {
 	Define(names, value.Text, func(_ *value.Context, a []value.Value) value.Value {
-		return value.NewText(compute(a[0].GetText(), a))
+		return value.NewSubstring(compute(a[0].GetText(), a), a[0].GetText())
 	}, append([]*value.Type{value.Text}, furtherParameters...)...)
 }
 
@@ -140,7 +140,7 @@ func buildPadding(a []value.Value) string {
 	if len(a) == 3 {
 		fill = a[2]
 	}
-	return sliceCharacters(repeatText(fill.GetText(), missingCount/max(countCharacters(fill), 1)+1), 0, missingCount)
+	return strings.Clone(sliceCharacters(repeatText(fill.GetText(), missingCount/max(countCharacters(fill), 1)+1), 0, missingCount))
 }
 
 func replaceText(text string, a []value.Value) string {

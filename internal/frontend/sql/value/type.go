@@ -137,7 +137,7 @@ func parseText(_ *Context, text string) Value {
 
 func parseName(c *Context, text string) Value {
 	text = parseText(c, text).GetText()
-	return NewText(strings.ToValidUTF8(text[:min(len(text), 63)], ""))
+	return NewSubstring(strings.ToValidUTF8(text[:min(len(text), 63)], ""), text)
 }
 
 func appendText(_ *Context, buffer []byte, v Value) []byte { return append(buffer, v.GetText()...) }
@@ -226,7 +226,7 @@ func (t *Type) parseArray(c *Context, text string) Value {
 		if strings.EqualFold(match[2], "null") {
 			elements = append(elements, Null)
 		} else {
-			elements = append(elements, t.Parse(c, escapePattern.ReplaceAllString(match[1], "$1")+match[2]))
+			elements = append(elements, t.Parse(c, escapePattern.ReplaceAllString(match[1], "$1")+strings.Clone(match[2])))
 		}
 		if rest, isOpen = rest[len(match[0]):], match[3] == ","; !isOpen && rest == "" {
 			return NewArray(elements)

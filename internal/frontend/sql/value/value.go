@@ -11,6 +11,7 @@ import (
 	"math/big"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -77,6 +78,14 @@ func NewFloat(float float64) Value {
 
 // NewText returns a value of a string type, or a bytea.
 func NewText(text string) Value { return Value{kind: schema.TypeText, object: text} }
+
+// NewSubstring is NewText for a part of whole. It copies a shorter part, which would keep more memory than CountBytes reports.
+func NewSubstring(part, whole string) Value {
+	if len(part) < len(whole) {
+		part = strings.Clone(part)
+	}
+	return NewText(part)
+}
 
 // NewInterval returns an interval.
 func NewInterval(interval Interval) Value { return Value{kind: compositeKind, object: interval} }
