@@ -39,8 +39,8 @@ type parquetSource struct {
 	names         []string
 	formatters    []valueFormatter
 	// timestampUnit is 0 unless each row is one cell, as in an export.
-	timestampUnit        time.Duration
-	shouldIgnoreMismatch bool
+	timestampUnit                       time.Duration
+	shouldIgnoreMismatch, isTypedExport bool
 
 	// checkers has an element for each of columns, which is nil until its first value.
 	checkers []*statisticsChecker
@@ -80,7 +80,7 @@ func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) err
 	if err := cmp.Or(schemaErr, err); err != nil {
 		return err
 	}
-	if source.timestampUnit == 0 {
+	if _, source.isTypedExport = source.file.Lookup(typedExportKey); source.timestampUnit == 0 {
 		if err := f.mapper.setNames(source.names); err != nil {
 			return err
 		}
@@ -228,7 +228,11 @@ func (r *parquetReader) readRow() (result client.Row, line int, err error) {
 			r.fields = append(r.fields, field{text: string(r.formatValue(index)), isPresent: !r.values[index].IsNull()})
 		}
 		r.skipLine()
-		result, err = r.mapper.buildUnorderedRow(r.fields, line)
+		if r.source.isTypedExport { // It has no line of totals.
+			result, err = r.mapper.buildRow(r.fields, line)
+		} else {
+			result, err = r.mapper.buildUnorderedRow(r.fields, line)
+		}
 	} else {
 		result, err = r.readCells()
 	}

@@ -18,6 +18,9 @@ import (
 // The digits of a Parquet decimal of 8 bytes, and of one of 16.
 const shortDecimalDigits, longDecimalDigits = 18, 38
 
+// typedExportKey marks a typed export in its metadata.
+const typedExportKey = "regiondb.export.typed"
+
 // decimalType is the type of a numeric column in Parquet. With a precision of 0 it is text.
 type decimalType struct{ precision, scale int }
 
@@ -95,7 +98,7 @@ func (e *exporter) exportTypedParquet(output io.Writer) error {
 		return err
 	}
 	root, decimals := orderedGroup{Group: parquet.Group{}}, make([]decimalType, len(e.typed.columns))
-	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1), parquet.DataPageStatistics(false)}
+	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1), parquet.DataPageStatistics(false), parquet.KeyValueMetadata(typedExportKey, "1")}
 	for position, index := range e.typed.columns {
 		column := &e.typed.schema.Columns[index]
 		decimals[position], root.Group[column.Name] = types[index], parquet.Optional(newParquetNode(column.Type, types[index]))

@@ -55,6 +55,11 @@ func checkSchemaCommands(t *testing.T) {
 		require.Equal(t, typedHeader+typedRows, requireSuccess(t, "export --format csv "+copied), arguments)
 	}
 
+	requireSuccess(t, "put typed0 Total#1#1700000000 m:kwh=1")
+	requireSuccess(t, "export typed0 "+filepath.Join(directory, "label.parquet"))
+	requireSuccess(t, "import typed1 "+filepath.Join(directory, "label.parquet"))
+	require.Equal(t, "4\n", requireSuccess(t, "count typed1"))
+
 	requireSuccess(t, "snapshot create typed typed-snapshot")
 	requireSuccess(t, "snapshot restore typed-snapshot typed-restored")
 	requireSuccess(t, "backup typed "+filepath.Join(directory, "backup"))
