@@ -15,7 +15,9 @@ type selectCalls struct {
 	aggregates   []*aggregateCall
 	windows      []*windowNode
 	namedWindows map[string]*ast.WindowDef
-	sets         []*functionNode
+	// usedWindowNames has those of namedWindows that are bound, and so checked.
+	usedWindowNames map[string]bool
+	sets            []*functionNode
 	// allowedSetCall is the node of the current output column that may return a set.
 	allowedSetCall ast.Node
 }
@@ -75,7 +77,7 @@ func (b *binder) addAggregateCall(calls *selectCalls, call *aggregateCall, resul
 		refuseIf(len(call.arguments) > 1 && !call.arguments[1].isConstant, "a percentile's fraction that depends on a column")
 		call.order.expressions = call.arguments[:1]
 	} else if call.isDistinct {
-		if slices.ContainsFunc(call.order.expressions, func(key *expression) bool { return findExpression(call.arguments, key) < 0 }) {
+		if slices.ContainsFunc(call.order.expressions, func(key *expression) bool { return findAsWritten(call.arguments, key) < 0 }) {
 			panic(value.Errorf(value.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"))
 		}
 		call.order = call.order.appendAscending(call.arguments...)
@@ -115,6 +117,7 @@ func (c *selectCalls) resolveWindow(definition *ast.WindowDef) *ast.WindowDef {
 	if named == nil {
 		panic(value.Errorf(value.UndefinedObject, "window %q does not exist", definition.Refname))
 	}
+	c.usedWindowNames[definition.Refname] = true
 	hasFrame := definition.FrameOptions&ast.FRAMEOPTION_NONDEFAULT != 0
 	if definition.PartitionClause == nil && definition.OrderClause == nil && !hasFrame {
 		return named

@@ -35,7 +35,10 @@ func (b *binder) bindFromItem(s, lateral *scope, tree ast.Node) relation {
 		if tree.Lateral {
 			s = lateral
 		}
-		return applyAlias(b.bindQuery(s, tree.Subquery), "", tree.Alias)
+		if tree.Alias == nil {
+			panic(value.Errorf(value.SyntaxError, "subquery in FROM must have an alias"))
+		}
+		return applyAlias(b.bindSubquery(s, tree.Subquery), "", tree.Alias)
 	case *ast.RangeFunction:
 		return b.bindFunctionScan(lateral.newChild(nil), tree)
 	case *ast.JoinExpr:
@@ -46,6 +49,16 @@ func (b *binder) bindFromItem(s, lateral *scope, tree ast.Node) relation {
 		return joined
 	}
 	panic(value.Unsupportedf("TABLESAMPLE, XMLTABLE or JSON_TABLE"))
+}
+
+// bindSubquery is bindQuery for a query whose columns another query reads by name.
+func (b *binder) bindSubquery(s *scope, tree ast.Node) relation {
+	query := b.bindQuery(s, tree)
+	for index, column := range query.columns {
+		marked := *column.expression
+		marked.isSubqueryColumn, query.columns[index].expression = true, &marked
+	}
+	return query
 }
 
 func renameColumns(columns []namedExpression, tableName string, list *ast.NodeList) []namedExpression {

@@ -118,7 +118,7 @@ func (b *binder) removeDuplicates(query *relation, order []*expression) {
 	}
 	group := b.newAggregateNode(query.plan, query.getExpressions(), nil)
 	for index, key := range order {
-		if findExpression(group.keys, key) < 0 {
+		if findAsWritten(group.keys, key) < 0 {
 			panic(value.Errorf(value.InvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list"))
 		}
 		order[index] = group.keyOutputs[findExpression(group.keys, key)]
@@ -132,7 +132,7 @@ func (b *binder) removeDuplicates(query *relation, order []*expression) {
 func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	s := &scope{relation: b.bindFrom(outer, getItems(tree.FromClause)), parent: outer}
 	query := relation{plan: newFilter(s.plan, b.bindClause(s, "WHERE", tree.WhereClause))}
-	calls := &selectCalls{inputSlots: s.plan.listSlots(), namedWindows: map[string]*ast.WindowDef{}}
+	calls := &selectCalls{inputSlots: s.plan.listSlots(), namedWindows: map[string]*ast.WindowDef{}, usedWindowNames: map[string]bool{}}
 	for _, item := range getItems(tree.WindowClause) {
 		definition := item.(*ast.WindowDef)
 		if calls.namedWindows[definition.Name] != nil {
@@ -152,6 +152,7 @@ func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	order := b.bindSortKeys(tree.SortClause, bindKey)
 	checkColumnCount(len(getItems(tree.DistinctClause)) + len(getItems(tree.GroupClause)))
 	distinctKeys := mapSlice(getItems(tree.DistinctClause), bindKey)
+	refuseIf(len(calls.usedWindowNames) < len(calls.namedWindows), "a WINDOW that the query does not use")
 	s.allowsWindows = false
 	having := b.bindClause(s, "HAVING", tree.HavingClause)
 	groupKeys := mapSlice(getItems(tree.GroupClause), func(key ast.Node) *expression {
@@ -167,7 +168,7 @@ func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	}
 	if len(groupKeys) > 0 || len(calls.aggregates) > 0 || having != nil {
 		group := b.newAggregateNode(query.plan, groupKeys, calls.aggregates)
-		readGroups := b.newGroupReader(group, calls)
+		readGroups := b.newGroupReader(group, s)
 		for index := range query.columns {
 			query.columns[index].expression = readGroups(query.columns[index].expression)
 		}
@@ -201,7 +202,8 @@ func (b *binder) bindClause(s *scope, name string, tree ast.Node) []*expression 
 }
 
 // newGroupReader returns a function that rewrites an expression over the rows into one over the groups.
-func (b *binder) newGroupReader(group *aggregateNode, calls *selectCalls) func(*expression) *expression {
+func (b *binder) newGroupReader(group *aggregateNode, s *scope) func(*expression) *expression {
+	calls := s.calls
 	for slot := range (slotSet{}).addReads(group.keys...) {
 		isResult := func(call *aggregateCall) bool { return call.result.slot == slot }
 		if slices.ContainsFunc(calls.aggregates, isResult) {
@@ -214,16 +216,25 @@ func (b *binder) newGroupReader(group *aggregateNode, calls *selectCalls) func(*
 		}
 	}
 	return func(e *expression) *expression {
-		return b.rewriteExpression(e, func(candidate *expression) *expression {
-			b.countWork(len(group.keys) / 16)
-			if index := findExpression(group.keys, candidate); index >= 0 {
-				return group.keyOutputs[index]
-			}
-			if candidate.operation == slotOperation && calls.inputSlots[candidate.slot] {
-				panic(value.Errorf(value.GroupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", candidate.name))
-			}
-			return nil
-		})
+		b.checkGrouping(e, group.keys, s)
+		return b.substituteExpressions([]*expression{e}, group.keys, group.keyOutputs)[0]
+	}
+}
+
+// checkGrouping fails if e, which may be nil, reads a column of s outside keys.
+func (b *binder) checkGrouping(e *expression, keys []*expression, s *scope) {
+	if b.countWork(1 + len(keys)/16); e == nil || findAsWritten(keys, e) >= 0 {
+		return
+	}
+	if e.isSubqueryColumn || e.operation == slotOperation && s.calls.inputSlots[e.slot] {
+		name := e.name
+		if index := slices.Index(s.getExpressions(), e); index >= 0 {
+			name = s.columns[index].name
+		}
+		panic(value.Errorf(value.GroupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", name))
+	}
+	for _, argument := range e.arguments {
+		b.checkGrouping(argument, keys, s)
 	}
 }
 
@@ -283,7 +294,7 @@ func findOutput(columns []namedExpression, key ast.Node) (found *namedExpression
 	for index, column := range columns {
 		if column.name == name && found == nil {
 			found = &columns[index]
-		} else if column.name == name && !isEqual(found.expression, column.expression) {
+		} else if column.name == name && !isEqualAsWritten(found.expression, column.expression) {
 			panic(value.Errorf(value.AmbiguousColumn, "the output column %q is ambiguous", name))
 		}
 	}

@@ -52,7 +52,7 @@ func (b *binder) bindWith(s *scope, query *ast.SelectStmt) *scope {
 
 func (b *binder) bindCommonTableUse(common *commonTable) relation {
 	if common.bound == nil {
-		bound := b.bindQuery(common.scope, common.tree.Ctequery)
+		bound := b.bindSubquery(common.scope, common.tree.Ctequery)
 		bound.columns = renameColumns(bound.columns, common.tree.Ctename, common.tree.Aliascolnames)
 		return bound
 	}

@@ -51,7 +51,9 @@ type expression struct {
 	isLiteral bool
 	// isAlwaysNull marks a call with a NULL literal. As in PostgreSQL, its other arguments cannot fail on a row.
 	isAlwaysNull bool
-	size, depth  int
+	// isSubqueryColumn marks a column of a subquery in FROM, whose definition the outer query's checks must not see.
+	isSubqueryColumn bool
+	size, depth      int
 }
 
 func newLiteral(resultType *value.Type, literal value.Value) *expression {
@@ -104,9 +106,24 @@ func isEqual(a, b *expression) bool {
 	if a == b || a == nil || b == nil {
 		return a == b
 	}
+	return hasEqualRoot(a, b) && slices.EqualFunc(a.arguments, b.arguments, isEqual)
+}
+
+// isEqualAsWritten is isEqual for PostgreSQL's checks of a query, to which a subquery's column equals only itself.
+func isEqualAsWritten(a, b *expression) bool {
+	if a == b || a.isSubqueryColumn || b.isSubqueryColumn {
+		return a == b
+	}
+	return hasEqualRoot(a, b) && slices.EqualFunc(a.arguments, b.arguments, isEqualAsWritten)
+}
+
+func hasEqualRoot(a, b *expression) bool {
 	return a.operation == b.operation && a.resultType == b.resultType && a.size == b.size && a.subquery == b.subquery &&
-		(a.operation != slotOperation || a.slot == b.slot) && (a.function == nil || a.function.Name == b.function.Name) &&
-		value.IsIdentical(a.literal, b.literal) && slices.EqualFunc(a.arguments, b.arguments, isEqual)
+		(a.operation != slotOperation || a.slot == b.slot) && (a.function == nil || a.function.Name == b.function.Name) && value.IsIdentical(a.literal, b.literal)
+}
+
+func findAsWritten(expressions []*expression, target *expression) int {
+	return slices.IndexFunc(expressions, func(e *expression) bool { return isEqualAsWritten(e, target) })
 }
 
 func findExpression(expressions []*expression, target *expression) int {

@@ -39,7 +39,7 @@ type testTable struct {
 }
 
 func (t *testTable) addWrite(isDeletion bool, row ...schema.Value) {
-	var key []byte
+	key := []byte(t.schema.KeyStart)
 	for index, part := range t.schema.KeyParts {
 		key, _ = t.schema.AppendPart(key, index, row[part.Column])
 	}

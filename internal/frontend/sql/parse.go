@@ -107,6 +107,8 @@ func checkTokens(text string) {
 			}
 		case parser.SCONST:
 			refuseIf(misreadStringPattern.MatchString(token.Text), "N'...', or the escape of a byte above 127,")
+		case parser.ICONST, parser.FCONST:
+			refuseIf(strings.ContainsAny(token.Text, "_xXoObB"), "a number with underscores or in another base")
 		case parser.IDENT:
 			refuseIf(len(token.Value.Str) > 63 || !utf8.ValidString(token.Value.Str), "this name of more than 63 bytes")
 		case parser.BETWEEN:

@@ -180,9 +180,9 @@ type distinctOnNode struct {
 }
 
 func newDistinctOn(input node, keys []*expression, order sortOrder) node {
-	otherIndex := slices.IndexFunc(order.expressions, func(e *expression) bool { return findExpression(keys, e) < 0 })
+	otherIndex := slices.IndexFunc(order.expressions, func(e *expression) bool { return findAsWritten(keys, e) < 0 })
 	for _, key := range keys {
-		if index := findExpression(order.expressions, key); otherIndex >= 0 && (index < 0 || index > otherIndex) {
+		if index := findAsWritten(order.expressions, key); otherIndex >= 0 && (index < 0 || index > otherIndex) {
 			panic(value.Errorf(value.InvalidColumnReference, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"))
 		} else if index < 0 {
 			order = order.appendAscending(key)

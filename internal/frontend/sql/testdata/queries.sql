@@ -165,3 +165,22 @@ SELECT DISTINCT unnest(string_to_array(serial, '-')) FROM meters
 SELECT generate_series(1, 1000000000), generate_series(1, 2) LIMIT 3
 SELECT s, array_lower(s, 1), array_upper(s, 1), array_length(s, 1), array_length(s, 2), array_to_string(s || ARRAY[NULL, 'z'], '+'), s || NULL::text[] FROM (VALUES ('a,,ä', ','), ('', ','), ('ab', ''), ('aä', NULL), (NULL, ',')) v (t, d), string_to_array(t, d) s
 SELECT s[2], v.s[1] FROM (VALUES (ARRAY[1, 2])) v (s)
+-- A subquery's column is opaque to the checks of the outer query
+SELECT x FROM (SELECT meter_id + 1 AS x, meter_id FROM meters) s GROUP BY meter_id
+SELECT x, count(*) FROM (SELECT 5 AS x FROM meters) s
+WITH s AS (SELECT meter_id AS x, meter_id AS y FROM meters) SELECT x FROM s GROUP BY y
+SELECT meter_id + 1 FROM (SELECT meter_id + 1 AS x, meter_id FROM meters) s GROUP BY x
+SELECT DISTINCT x FROM (SELECT meter_id AS x, meter_id AS y FROM meters) s ORDER BY y
+SELECT DISTINCT ON (x) x FROM (SELECT meter_id AS x, meter_id AS y FROM meters) s ORDER BY y
+SELECT array_agg(DISTINCT x ORDER BY y) FROM (SELECT meter_id AS x, meter_id AS y FROM meters) s
+SELECT x + 1, s.one, (SELECT name FROM feeders WHERE feeder_id = s.x), rank() OVER (ORDER BY x) FROM (SELECT feeder_id + 0 AS x, 1 AS one FROM meters) s GROUP BY s.x, one HAVING x > 0 ORDER BY x
+SELECT s.meter_id, s.x, count(*) FROM (SELECT meter_id, rate > 1 AS x FROM meters) s FULL JOIN (SELECT meter_id, 1 AS y FROM events) e USING (meter_id) GROUP BY 1, x, y
+SELECT m.meter_id, (SELECT count(*) + m.x FROM (SELECT m.x AS y FROM feeders) f GROUP BY y) FROM (SELECT meter_id, feeder_id * 2 AS x FROM meters) m
+SELECT * FROM (SELECT 1)
+-- Idioms of analysts
+SELECT DISTINCT ON (quality) quality, time, meter_id FROM (SELECT * FROM readings ORDER BY quality, time DESC, meter_id) s
+SELECT m.meter_id, (SELECT count(*) FROM readings r WHERE r.meter_id IN (m.meter_id, m.meter_id + 1, m.meter_id + 3, m.meter_id + 4)) FROM meters m
+SELECT g::date, m.meter_id, count(r.time), count(*) FROM generate_series(date '2026-10-24', date '2026-10-26', '1 day') g CROSS JOIN meters m LEFT JOIN readings r ON r.time::date = g::date AND r.meter_id = m.meter_id GROUP BY 1, 2 ORDER BY 1, 2
+SELECT r.meter_id, f.feeder_id, sum(kwh), count(*), count(m.rate) FROM readings r FULL JOIN meters m USING (meter_id) FULL JOIN feeders f USING (feeder_id) GROUP BY 1, 2 ORDER BY 1, 2
+SELECT count(*), sum(kwh) FROM readings r JOIN meters m USING (meter_id) JOIN (VALUES (1), (2), (4), (5), (2)) v(id) ON v.id = r.meter_id
+SELECT t.band, sum(kwh * t.price) FROM readings r JOIN (VALUES ('night', 0, 6, 0.1), ('day', 6, 24, 0.25)) t(band, a, b, price) ON extract(hour FROM time) >= a AND extract(hour FROM time) < b GROUP BY 1

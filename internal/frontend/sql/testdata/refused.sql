@@ -71,3 +71,7 @@ SELECT 1::float(10)
 SELECT E'\303\244'
 SELECT N'a'
 SELECT 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaäb
+SELECT 1_000
+SELECT 1_000.5
+SELECT 0x10
+SELECT 1 FROM meters WINDOW w AS (ORDER BY count(*))
