@@ -93,4 +93,21 @@ None of these was committed.
 
 - I expected the write path to be the largest item, since three syncs follow each batch. The whole log takes 2.3 µs, and the replies' `sendto` six times as much.
 - I expected stages to keep the kernel's code in the caches, because a pipelined get costs a quarter as much.
-- I expected the idle machine to confirm the 5 µs that the tree and the lists gain on the busy one. It showed 2: 52.6 to 53.6 against 53.7 to 57.3, with the other changes up to e504dc7e. It could not be profiled. Its caches are less contended, and more of its CPUs must be woken.
+- I expected the idle machine to confirm the busy one's gain.
+
+## Results on an idle machine
+
+Three alternating runs of the slice each, on 32 AMD EPYC cores. Each side had its own generator, and the commits differ in other changes too.
+
+| | cd21a5b4 | e504dc7e, with the tree and the lists |
+| --- | --- | --- |
+| Server µs an operation | 57.3, 54.7, 53.7 | 53.6, 52.6, 53.0 |
+| Generators' µs | 51.0, 47.3, 45.5 | 47.9, 45.8, 46.6 |
+| Calm read p99, ms | 3.9, 2.0, 1.8 | 2.1, 1.7, 1.7 |
+| Calm append p99, ms | 14.3, 10.0, 9.5 | 10.7, 10.6, 9.6 |
+
+**The gain there is 2 µs, not 7.** That machine was not profiled, so 10 µs of its cost are unexplained. Its requests hardly queue, so I suspect that it sleeps and wakes threads more often, and that a faster request only lengthens the sleeps. One server and its replicas woke 5,000 threads a second even under the generator that never sleeps, most of them for the log and in Go's scheduler. `bench --echo` on such a machine would show its floor.
+
+A tenth of the slice on three servers and five busy cores, where threads mostly sleep, showed no gain either. In nine alternating pairs, cd21a5b4 took 78 to 106 µs (median 83) and 20507fcd 66 to 92 (87). Their get p99 was 2.0 to 5.5 ms (3.0) against 1.6 to 6.3 (3.9), and their append p99 11 to 24 (13) against 10 to 25 (18). All of these followed the machine's other load.
+
+Writes on eight cores were not timed again.
