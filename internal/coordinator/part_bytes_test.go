@@ -25,6 +25,11 @@ func TestLargeManifestsUseUpTheRoomForSnapshots(t *testing.T) {
 		view.setPart(newPart(id), false)
 	}
 	require.True(t, view.hasRoomForSnapshot(300_000))
-	view.PartMemoryBytes = maxPartMemoryBytes
-	require.False(t, view.hasRoomForSnapshot(1))
+	view.PartMemoryBytes = maxPartMemoryBytes - 1000*metastore.PartOverheadBytes
+	require.True(t, view.hasRoomForSnapshot(999))
+	require.False(t, view.hasRoomForSnapshot(1001))
+	for id := uint64(partCount / 10); id < partCount; id++ {
+		view.setPart(newPart(id), false)
+	}
+	require.Empty(t, view.partBytesBySnapshot)
 }

@@ -23,7 +23,11 @@ func TestOnlyBasesUseUpTheRoomForBases(t *testing.T) {
 	require.True(t, view.hasRoomForBase())
 	require.Empty(t, view.listTablesWithoutBases())
 
-	snapshot.IsRestoreBase = true
+	view.PartMemoryBytes = maxPartMemoryBytes
+	require.True(t, view.hasRoomForBase())
+
+	snapshot.IsRestoreBase, view.PartMemoryBytes = true, 0
+	require.True(t, view.hasRoomForSnapshot(1))
 	status := &pb.ClusterStatus{}
 	addRetentionStatus(status, &retentionReport{tablesWithoutBases: view.listTablesWithoutBases()}, nil)
 	require.Len(t, status.Retention.Warnings, 1)
