@@ -82,7 +82,10 @@ func TestReadersMissNoKeyWhilePagesSplit(t *testing.T) {
 	for round := range uint64(30) {
 		table, random := newTestTable(), rand.New(rand.NewPCG(round, 2))
 		keys, sortedIndexes := make([]string, keyCount), make([]int, keyCount)
-		for index, rank := range random.Perm(keyCount) {
+		runLength := []int{1, 1, 50}[round%3] // Ascending keys are inserted without a search.
+		runIndexes := random.Perm(keyCount / runLength)
+		for index := range keyCount {
+			rank := runIndexes[index/runLength]*runLength + index%runLength
 			keys[index], sortedIndexes[rank] = fmt.Sprintf("%05d", rank), index
 		}
 		var readPoint atomic.Int64
