@@ -148,6 +148,8 @@ The cap first followed memory alone (106ed2c9). That would have made the main jo
 | Before | 62; 46; 36 | 98; 77; 64 |
 | After | 23; 25; 23; 21 | 38; 42; 40; 37 |
 
+The records of the waiting regions can be as large as the failed server's memtables, and at first no account had them. The block cache now gives up their size, within half a second. The eight segments of 8 MiB that a replay fetches at once remain uncharged. The peak memory of such a takeover was not measured.
+
 The cap is also at most 128 MiB a processor, so two cores keep 256 MiB. A larger log was not measured again.
 
 ## A separate journal

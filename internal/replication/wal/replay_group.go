@@ -29,7 +29,7 @@ type groupMember struct {
 	reads        map[logstore.Range]*groupRead
 }
 
-// groupRead is the read of one segment. The group's mutex guards records after done is closed.
+// groupRead is the read of one segment. The group's mutex guards records.
 type groupRead struct {
 	done chan struct{}
 	// records is keyed by region id, and is nil after a failure.
@@ -56,6 +56,20 @@ func (r *Reader) ExpectReplay(manifest *pb.Manifest) (finish func()) {
 			}
 		}
 	}
+}
+
+// GetBufferedBytes returns the size of the records that have been fetched for regions whose replay has yet to ask for them.
+func (r *Reader) GetBufferedBytes() (byteCount int64) {
+	r.group.mutex.Lock()
+	defer r.group.mutex.Unlock()
+	for _, members := range r.group.members {
+		for regionID, member := range members {
+			for _, read := range member.reads {
+				byteCount += int64(len(read.records[regionID]))
+			}
+		}
+	}
+	return byteCount
 }
 
 // findOrBeginRead returns nil if the region of filter reads span by itself. With flushedSequences, which is keyed
@@ -100,7 +114,10 @@ func (r *Reader) fetchClosedSegment(ctx context.Context, incarnation uint64, seg
 		return r.fetchSegment(ctx, incarnation, segment, filter)
 	}
 	if flushedSequences != nil {
-		read.records = r.ShareReads(0).fetchSegment(ctx, incarnation, segment, nil).divideRecords(flushedSequences)
+		divided := r.ShareReads(0).fetchSegment(ctx, incarnation, segment, nil).divideRecords(flushedSequences)
+		r.group.mutex.Lock()
+		read.records = divided
+		r.group.mutex.Unlock()
 		close(read.done)
 	}
 	select {

@@ -47,12 +47,16 @@ func TestWaitingReplaysShareOneReadOfTheLog(t *testing.T) {
 		}
 		require.NoError(c, replayRegion(c.Context(), 0))
 		require.NoError(c, replayRegion(c.Context(), 0), "a second replay reads by itself")
+		const unflushedPayloadBytes = 3<<20 + (regionCount-1)*(recordCount-skippedCount)*100
+		require.Greater(c, reader.GetBufferedBytes(), int64(unflushedPayloadBytes))
+		require.Less(c, reader.GetBufferedBytes(), int64(unflushedPayloadBytes*11/10))
 		for _, node := range c.nodes {
 			c.killNode(node)
 		}
 		for regionID := uint64(1); regionID < regionCount; regionID++ {
 			require.NoError(c, replayRegion(c.Context(), regionID))
 		}
+		require.Zero(c, reader.GetBufferedBytes())
 
 		for regionID := range uint64(regionCount) {
 			finishes[regionID]()

@@ -3,6 +3,7 @@ package region_test
 import (
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,21 @@ func TestRowsThatFitTheCacheOnlyAsStoredAreReadOnce(t *testing.T) {
 		require.Greater(t, rowCount*len(getValues(0)), memoryBytes)
 		firstReadCount := h.countFileReads(rowCount, getValues)
 		require.Less(t, h.countFileReads(rowCount, getValues), firstReadCount/100, "only a full bucket of the cache's table loses a block")
+	})
+}
+
+func TestCacheGivesUpTheMemoryOfWaitingReplays(t *testing.T) {
+	const memoryBytes, bufferedBytes = 64 << 20, 32 << 20
+	var replayBytes atomic.Int64
+	runWithRegion(t, region.Config{MemoryBytes: memoryBytes, GetReplayBytes: replayBytes.Load}, &pb.Family{MaxVersions: 1}, func(h *harness) {
+		measureReservedBytes := func(byteCount int64) int64 {
+			replayBytes.Store(byteCount)
+			h.advanceTime(time.Second)
+			return int64(h.Engine.GetCounters().Cache.ReservedBytes)
+		}
+		initialBytes := measureReservedBytes(0)
+		require.Equal(t, initialBytes+bufferedBytes, measureReservedBytes(bufferedBytes))
+		require.Equal(t, initialBytes, measureReservedBytes(0))
 	})
 }
 

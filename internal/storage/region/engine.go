@@ -41,6 +41,8 @@ type Config struct {
 	GetFreeBytes func() (freeBytes int64, isLimit bool)
 	// IsServerDown, unless nil, reports whether a server is dead or does not answer. Repair soon removes such a one from the replica sets.
 	IsServerDown func(serverID uint64) bool
+	// GetReplayBytes, unless nil, returns the size of the log records that are buffered for regions that wait to be opened.
+	GetReplayBytes func() int64
 	// WaitForMetastore, unless nil, returns nil when the store of manifests has answered a linearizable read.
 	WaitForMetastore func(context.Context) error
 	// GetClusterVersion returns the version that selects the format of new files. Nil selects the latest.

@@ -243,6 +243,9 @@ func (s *scheduler) advanceTime() {
 	s.engine.memory.requestIDs.Store(requestBytes)
 	s.engine.results.ExpireResults(tickInterval)
 	s.engine.memory.overdrafts.Store(s.engine.memory.overdrafts.Load() * 15 / 16)
+	if getReplayBytes := s.engine.config.GetReplayBytes; getReplayBytes != nil {
+		s.engine.memory.replays.Store(getReplayBytes())
+	}
 }
 
 // needsUrgentCompaction reports whether compactions must use what the reads leave free, to keep up.
