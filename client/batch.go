@@ -72,7 +72,11 @@ type batch struct {
 func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry, maxReplyBytes int,
 	encode func(payload []byte, index int, target clientrpc.Target) []byte,
 ) (replyBytes int) {
-	b := batch{operation: operation{table: t, ctx: ctx, progress: &bulkProgress{window: rpc.WindowBatch}}, method: method, entries: entries, encode: encode}
+	window := rpc.WindowReadBatch
+	if method == rpc.MethodMutateBatch {
+		window = rpc.WindowWriteBatch
+	}
+	b := batch{operation: operation{table: t, ctx: ctx, progress: &bulkProgress{window: window}}, method: method, entries: entries, encode: encode}
 	defer b.releaseContext()
 	for first := 0; first < len(entries) && b.replyBytes <= maxReplyBytes; {
 		if entries[first].isDone {

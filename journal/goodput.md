@@ -25,7 +25,7 @@ The timeout, the marks and the reply's delay use a header field that release 0.5
 go test ./internal/testing/integration -run '^$' -bench Overload -benchtime 1x -timeout 30m
 ```
 
-Three servers, the coordinators and any gateway share one core; 64 clients have the others. The load is five times the capacity for 12 s, with a timeout of 5 s, and goodput is that of its second half. The figures are **single runs on three cores of a saturated virtual machine**, on which one binary's capacity varied by a factor of two within minutes. That explains goodput above 100%.
+Three servers, the coordinators and any gateway share one core; 64 clients have the others. The load is five times the capacity for 12 s, with a timeout of 5 s, and goodput is that of its second half. The figures are **single runs on three cores of a saturated virtual machine**, on which one binary's capacity varied by a factor of two within minutes. That explains goodput above 100%. The benchmark now divides by the highest rate that it has seen, since a low capacity would hide a loss.
 
 | Call | Goodput at cd21a5b4, % | Now | p99 of the same call from 2 s after the load, ms: then | Now |
 | --- | --- | --- | --- | --- |
@@ -80,6 +80,20 @@ The [open question](event-loop-check.md#fairness) was repeated with `GOMAXPROCS=
 | Six; 17.5% | 4.2, 6.4, 2.4 | –, 3.9 | 2.1, 1.0 |
 
 With the client's windows, the loop's complete runs were better than the run of 0.5.0 in their round. The further queue was better in one series and worse in the other, and was not kept. The generators lagged by up to 1.5 s.
+
+## Review
+
+A reader who had written none of this found five cases that 0.5.0 served. Each has a test in simulated time that fails without its fix.
+
+| Case | Before | Fix |
+| --- | --- | --- |
+| Write batches in a log that waits for a third machine | They filled the window that multi-gets shared, and those timed out, as in [H78](bug-H78-stalled-writes-block-large-reads.md) | Batches of reads have their own window |
+| 400 long scans of one client | Another client's new scan waited 5 s, or failed with a shorter timeout | While at most four clients have begun work waiting, it stops only their own new work. With more, exempting the others would begin every scan of thousands of clients. |
+| Stalls of 1.2 s every 3 s, at 30% of the capacity and a timeout of 2 s | 210 calls were refused early | An empty queue ends the evidence, unless the queue is shedding |
+| A round trip of 600 ms | It counted as a backlog: 16 calls in flight, and 80% of 200 calls a second failed | A probe discounts up to an eighth of the timeout, between 0.3 and 1 s |
+| Held calls that met a full send queue | They failed at once, as if shed | They are retried, as other calls are |
+
+A crash or a silent server, while calls wait for windows, failed none of them and applied each write once.
 
 ## Wrong guesses
 

@@ -15,6 +15,8 @@ const (
 	overloadMemory = 5 * time.Second
 	// A waiter that has begun is urgent after 1/urgencyDivisor of its timeout, or after maxSheddingWait.
 	urgencyDivisor = 256
+	// While at most maxExemptingKeyCount first keys have waiters that have begun, those stop only their own new ones.
+	maxExemptingKeyCount = 4
 	// The queue drains while its arrivals, which decay with rateTimeConstant, are under drainRatio of its admissions.
 	rateTimeConstant = 500 * time.Millisecond
 	drainRatio       = 0.8
@@ -52,7 +54,7 @@ type Waiter struct {
 // servers use it alike; see journal/goodput.md. It is not safe for concurrent use.
 //
 //   - Operations that have begun alternate with new ones. An urgent one stops the new ones, so
-//     no more begin than can finish.
+//     no more begin than can finish. The load of a few clients stops no other client.
 //   - New operations start in arrival order. While a backlog drains, recent ones pass it.
 //   - None is refused before its deadline until operations with such a timeout keep starting late.
 //     The queue then sheds load: it refuses them after a short wait, and starts the others in time.
@@ -86,6 +88,9 @@ func (q *Queue) AddCallback(terms Terms, onDecided func(waitDuration time.Durati
 
 func (q *Queue) pushWaiter(waiter *Waiter, keys []any) *Waiter {
 	waiter.arrivalTime = time.Now()
+	if q.waiterCount == 0 && q.shedTimeout == 0 { // The late operations of two stalls are no lasting overload.
+		q.overloadEnd = time.Time{}
+	}
 	q.waiterCount++
 	if waiter.terms.HasBegun {
 		q.begun.pushWaiter(keys, waiter)
@@ -116,8 +121,17 @@ func (q *Queue) admitWaiter() *Waiter {
 	now := time.Now()
 	q.decayCounts(now)
 	var waiter *Waiter
-	switch begun, fresh := q.findCandidate(&q.begun, now), q.findCandidate(&q.fresh, now); {
-	case begun != nil && (fresh == nil || q.isBegunTurn || begun.isUrgent(now) && !q.isStarved(fresh, now)):
+	begun, fresh := q.findCandidate(&q.begun, now), q.findCandidate(&q.fresh, now)
+	isStopped := begun != nil && fresh != nil && !q.isBegunTurn && begun.isUrgent(now) && !q.isStarved(fresh, now)
+	if isStopped && len(q.begun.keys) <= maxExemptingKeyCount {
+		for range q.begun.keys {
+			q.fresh.skipKeyOf(&q.begun)
+			fresh = q.findCandidate(&q.fresh, now)
+		}
+		isStopped = len(q.fresh.keys) == 0 || q.begun.children[q.fresh.keys[0]] != nil
+	}
+	switch {
+	case begun != nil && (fresh == nil || q.isBegunTurn || isStopped):
 		waiter = q.begun.popWaiter(time.Time{})
 	case fresh == nil:
 		return nil

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,9 +31,9 @@ func runPageServer(t *testing.T, test func(*testing.T, *pageServer)) {
 	synctest.Test(t, func(t *testing.T) { test(t, &pageServer{startTime: time.Now()}) })
 }
 
-func (s *pageServer) runPage(terms Terms, duration time.Duration) error {
+func (s *pageServer) runPage(terms Terms, duration time.Duration, keys ...any) error {
 	s.mutex.Lock()
-	waiter := s.queue.AddWaiter(terms)
+	waiter := s.queue.AddWaiter(terms, keys...)
 	s.isBusy = s.isBusy || s.queue.AdmitNext()
 	s.mutex.Unlock()
 	if <-waiter.Decided; waiter.Err == nil {
@@ -164,4 +165,33 @@ func TestRemovedWaiterIsRefusedAndSkipped(t *testing.T) {
 	require.True(t, queue.AdmitNext())
 	require.False(t, queue.AdmitNext())
 	require.Equal(t, []error{nil, ErrDeadline, nil}, []error{first.Err, second.Err, third.Err})
+}
+
+func TestSeparateStallsRefuseNoCallBeforeItsDeadline(t *testing.T) {
+	runPageServer(t, func(t *testing.T, s *pageServer) {
+		for range 3 {
+			go func() { _ = s.runPage(Terms{}, 1200*time.Millisecond) }()
+			s.offerScans(0.3, 1, 2*time.Second, 3*time.Second)
+		}
+		require.Zero(t, s.countOutcomes(hasFailed))
+	})
+}
+
+func TestScansOfOneClientDelayNoNewScanOfAnother(t *testing.T) {
+	runPageServer(t, func(t *testing.T, s *pageServer) {
+		for index := range 400 {
+			s.calls.Go(func() {
+				for time.Since(s.startTime) < 10*time.Second {
+					require.NoError(t, s.runPage(Terms{time.Minute, index >= 10}, pageDuration, "export"))
+				}
+			})
+		}
+		for time.Since(s.startTime) < 8*time.Second {
+			time.Sleep(100 * time.Millisecond)
+			start := time.Now()
+			assert.NoError(t, s.runPage(Terms{Timeout: time.Second}, pageDuration, "dashboard"))
+			assert.LessOrEqual(t, time.Since(start), 5*pageDuration)
+		}
+		s.calls.Wait()
+	})
 }

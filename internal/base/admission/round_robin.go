@@ -40,6 +40,13 @@ func (r *roundRobin) findOldest() *Waiter {
 	return nil
 }
 
+// skipKeyOf ends the turn of the first key, if other has that key too.
+func (r *roundRobin) skipKeyOf(other *roundRobin) {
+	if len(r.keys) > 1 && other.children[r.keys[0]] != nil {
+		r.keys = append(r.keys[1:], r.keys[0])
+	}
+}
+
 // popWaiter follows findOldest, and removes its result. If recentTime is not zero, it prefers
 // the last waiter of that list, if that one has a timeout and has arrived since.
 func (r *roundRobin) popWaiter(recentTime time.Time) (waiter *Waiter) {

@@ -17,8 +17,9 @@ const (
 	minTargetDelay, maxTargetDelay = 10 * time.Millisecond, 100 * time.Millisecond
 	// From backloggedCallCount unanswered calls, probes measure how long the server needs to read a request.
 	backloggedCallCount = 16
-	// A connection that began during an overload has seen no calm round trip.
-	maxCalmDelay = 300 * time.Millisecond
+	// A connection that began during an overload has seen no calm round trip. So at most an eighth of
+	// the calls' timeout counts as the network's, within these bounds.
+	minCalmLimit, maxCalmLimit = 300 * time.Millisecond, time.Second
 	// A reply may wait for the poller, and then for its reader, each as long as a goroutine does.
 	ownDelayFactor = 2
 )
@@ -42,15 +43,17 @@ func IsShed(err error) bool {
 // Window is a kind of call whose number in flight on a connection is limited while the server has a backlog.
 type Window uint8
 
-// The windows. Each is separate, so that single rows never wait for bulk work in the client.
+// The windows. Each is separate, so that single rows never wait for bulk work in the client,
+// and reads never for writes, which a stalled log leaves unanswered without limit.
 const (
 	WindowRow Window = iota
-	WindowBatch
+	WindowReadBatch
+	WindowWriteBatch
 	WindowScan
 	windowCount
 )
 
-var minWindowSizes = [windowCount]int{WindowRow: backloggedCallCount, WindowBatch: 1, WindowScan: 1}
+var minWindowSizes = [windowCount]int{WindowRow: backloggedCallCount, WindowReadBatch: 1, WindowWriteBatch: 1, WindowScan: 1}
 
 // windowState is a Window of one connection.
 type windowState struct {
@@ -81,8 +84,8 @@ type backlogLimit struct {
 	probeTime time.Time
 	// probedCounts are the calls that were ahead of the probe.
 	probedCounts [windowCount]int
-	// calmDelay is the shortest round trip that the connection has had.
-	calmDelay time.Duration
+	// calmDelay is the shortest round trip that the connection has had, and calmLimit the most that a probe discounts.
+	calmDelay, calmLimit time.Duration
 	// ownDelay is how long a goroutine that began with the probe has waited for a processor, or nil until it runs.
 	ownDelay *atomic.Pointer[time.Duration]
 }
@@ -147,7 +150,7 @@ func (l *backlogLimit) getProbeDelay(now time.Time) time.Duration {
 	if ownDelay == nil {
 		return 0
 	}
-	return now.Sub(l.probeTime) - min(l.calmDelay, maxCalmDelay) - ownDelayFactor**ownDelay
+	return now.Sub(l.probeTime) - min(l.calmDelay, l.calmLimit) - ownDelayFactor**ownDelay
 }
 
 func (l *backlogLimit) finishProbe(now time.Time) {
@@ -170,6 +173,7 @@ func (c *clientConn) admitCallLocked(request header, terms *Terms, payload []byt
 	c.probeBacklogLocked()
 	l := &c.backlog
 	l.targetDelay = min(max(terms.Timeout/4, minTargetDelay, l.targetDelay-l.targetDelay/8), maxTargetDelay)
+	l.calmLimit = min(max(terms.Timeout/8, minCalmLimit, l.calmLimit-l.calmLimit/8), maxCalmLimit)
 	if terms.Window == WindowRow && !l.hasRoom(WindowRow) {
 		return c.holdCallLocked(request.kind, *terms, payload, onReply)
 	}

@@ -87,13 +87,13 @@ func TestQueueDelayLimitsOnlyItsWindow(t *testing.T) {
 			time.AfterFunc(delay+serviceTime, func() { responder.Reply(nil) })
 		})
 		time.AfterFunc(5*time.Second, func() {
-			require.True(t, client.IsWindowFull(WindowBatch))
+			require.True(t, client.IsWindowFull(WindowWriteBatch))
 			require.False(t, client.IsWindowFull(WindowScan))
 		})
-		checkOverload(t, client, WindowBatch, serviceTime, 2*time.Second, 5)
+		checkOverload(t, client, WindowWriteBatch, serviceTime, 2*time.Second, 5)
 		require.Less(t, maxDelay, 6*maxTargetDelay)
 		for range 2 {
-			require.True(t, callInWindow(client, WindowBatch, time.Second))
+			require.True(t, callInWindow(client, WindowWriteBatch, time.Second))
 		}
 		require.False(t, client.hasWindows.Load())
 	})
@@ -182,5 +182,56 @@ func TestTermsReachTheServer(t *testing.T) {
 			client.SendWithTerms(methodCustom, sent, nil, func([]byte, error) {})
 			require.Equal(t, expected, <-received)
 		}
+	})
+}
+
+func TestLongRoundTripIsNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const oneWayDelay = 300 * time.Millisecond
+		fabric, server, client := startMemoryPair(t)
+		fabric.SetDelay(oneWayDelay, oneWayDelay)
+		server.Handle(methodCustom, func(call *Call) { call.Reply(nil) })
+		var calls sync.WaitGroup
+		var failureCount atomic.Int64
+		for range 4000 {
+			calls.Go(func() {
+				if !callInWindow(client, WindowRow, 5*time.Second) {
+					failureCount.Add(1)
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		calls.Wait()
+		require.Zero(t, failureCount.Load())
+	})
+}
+
+func TestHeldCallIsNotShedByAFullSendQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, server, client := startMemoryPair(t)
+		requireEcho(t, client)
+		server.Handle(methodCustom, func(call *Call) {
+			time.Sleep(50 * time.Millisecond)
+			call.Reply(make([]byte, replyBatchBytes))
+		})
+		errs := make(chan error, 100+backloggedCallCount)
+		largePayload := make([]byte, MaxPayloadBytes/2)
+		for index := range cap(errs) {
+			payload := largePayload
+			if index < 100 {
+				payload = nil
+				time.Sleep(10 * time.Millisecond)
+			}
+			client.SendWithTerms(methodCustom, Terms{Terms: admission.Terms{Timeout: time.Hour}}, payload, func(_ []byte, err error) { errs <- err })
+		}
+		refusedCount := 0
+		for range cap(errs) {
+			err := <-errs
+			assert.False(t, IsShed(err), "%v", err)
+			if GetCode(err) == CodeOverloaded {
+				refusedCount++
+			}
+		}
+		require.Positive(t, refusedCount)
 	})
 }

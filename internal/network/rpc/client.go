@@ -142,10 +142,13 @@ func (c *Client) enqueueRequest(request header, terms *Terms, payload []byte, on
 		writer = &conn.writer
 	}
 	if c.identitySource != nil && !conn.identifyLocked(c.identitySource) || !conn.admitCallLocked(request, terms, payload, onReply) {
-		return PendingCall{}, writer, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
-			c.address, conn.pending.count, conn.writer.unwrittenBytes.Load())
+		return PendingCall{}, writer, conn.newQueueFullErrorLocked()
 	}
 	return PendingCall{conn, conn.lastCallID}, writer, nil
+}
+
+func (c *clientConn) newQueueFullErrorLocked() error {
+	return Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes", c.client.address, c.pending.count, c.writer.unwrittenBytes.Load())
 }
 
 func (c *Client) getConnLocked() (*clientConn, error) {

@@ -11,7 +11,7 @@ import (
 type heldCalls struct {
 	waiters map[uint32]*admission.Waiter // by call id
 	// refusals are the callbacks that are due once the client's mutex is unlocked.
-	refusals []func([]byte, error)
+	refusals []func()
 }
 
 // holdCallLocked gives the call lastCallID, and retains payload. It reports false if too many calls are pending.
@@ -29,7 +29,11 @@ func (c *clientConn) holdCallLocked(method uint8, terms Terms, payload []byte, o
 		if err == nil && c.writer.enqueueFrame(header{callID: callID, kind: method, timeoutMilliseconds: terms.AfterWait(waitDuration).encodeField()}, payload) {
 			c.backlog.unansweredCount++
 		} else if onReply := c.pending.removeCall(callID); onReply != nil {
-			c.held.refusals = append(c.held.refusals, onReply)
+			var refusal error = ErrBacklog
+			if err == nil { // Unlike ErrBacklog, this is retried.
+				refusal = c.newQueueFullErrorLocked()
+			}
+			c.held.refusals = append(c.held.refusals, func() { onReply(nil, refusal) })
 		}
 	}, method) // Methods take turns, so a flood of writes does not hold the gets.
 	return true
@@ -55,7 +59,7 @@ func (c *clientConn) releaseHeldCalls() {
 	c.held.refusals = nil
 	c.client.mutex.Unlock()
 	c.writer.flushQueue()
-	for _, onReply := range refusals {
-		onReply(nil, ErrBacklog)
+	for _, refuseCall := range refusals {
+		refuseCall()
 	}
 }

@@ -49,7 +49,8 @@ func runOnGoroutine(call func(ctx context.Context, clientIndex int) error) start
 
 // BenchmarkOverload offers each kind of call at a multiple of the capacity, the best rate of closed loops with up to 200 ms of work in flight.
 // All nodes share the first core and the callers get the others. It reports the goodput of the load's
-// second half, the latency of gets beside it, and that of the same calls from 2 s after it. See journal/goodput.md.
+// second half, the latency of gets beside it, and that of the same calls from 2 s after it. Goodput and the offered load are
+// relative to the highest rate seen, because the open loop can exceed the closed ones. See journal/goodput.md.
 func BenchmarkOverload(b *testing.B) {
 	cores, ownPID := listAllowedCores(b), strconv.Itoa(os.Getpid())
 	defer pinProcess(b, ownPID, cores...)
@@ -199,17 +200,25 @@ func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
 	var group sync.WaitGroup
 	group.Go(func() { load.offerCalls(b, call, *overloadFactor*capacity, *overloadDuration) })
 	group.Go(func() { gets.offerCalls(b, get, getRate, *overloadDuration) })
-	time.Sleep(*overloadDuration / 2)
+	peakRate := capacity
+	for range 3 {
+		previousCount, previousTime := load.successCount.Load(), time.Now()
+		time.Sleep(*overloadDuration / 6)
+		peakRate = max(peakRate, float64(load.successCount.Load()-previousCount)/time.Since(previousTime).Seconds())
+	}
 	firstHalfCount, start := load.successCount.Load(), time.Now()
 	states := make(chan []string)
 	go func() { states <- f.sampleStates(*overloadDuration / 2) }()
 	group.Wait()
-	b.ReportMetric(100*float64(load.successCount.Load()-firstHalfCount)/time.Since(start).Seconds()/capacity, "goodput-%")
+	goodput := float64(load.successCount.Load()-firstHalfCount) / time.Since(start).Seconds()
+	peakRate = max(peakRate, goodput)
+	b.ReportMetric(100*goodput/peakRate, "goodput-%")
 	new(openLoop).offerCalls(b, call, capacity/5, calmDelay)
 	b.ReportMetric(float64(load.pendingCount.Load()), "pending-after-2s")
 	after.offerCalls(b, call, capacity/5, calmDuration)
-	b.ReportMetric(capacity, "capacity/s")
-	b.ReportMetric(float64(load.offeredCount.Load())/overloadDuration.Seconds()/capacity, "offered-factor")
+	b.ReportMetric(capacity, "closed-loop/s")
+	b.ReportMetric(peakRate, "peak/s")
+	b.ReportMetric(float64(load.offeredCount.Load())/overloadDuration.Seconds()/peakRate, "offered-factor")
 	b.ReportMetric(gets.getPercentile(99), "get-p99-ms")
 	b.ReportMetric(before.getPercentile(99), "before-p99-ms")
 	b.ReportMetric(after.getPercentile(99), "after-p99-ms")

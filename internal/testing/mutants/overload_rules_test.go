@@ -13,6 +13,16 @@ func init() {
 			"base/admission", "StallRefusesNoCall",
 		},
 		{
+			"overload: two stalls are no lasting overload",
+			"base/admission/queue.go", "q.waiterCount == 0 && q.shedTimeout == 0", "false",
+			"base/admission", "SeparateStalls",
+		},
+		{
+			"overload: the scans of one client stop no new scan of another",
+			"base/admission/queue.go", "len(q.begun.keys) <= maxExemptingKeyCount", "false",
+			"base/admission", "ScansOfOneClient",
+		},
+		{
 			"overload: a canceled call that is reported as unsent is never sent",
 			"network/rpc/held_calls.go", "c.backlog.windows[WindowRow].queue.RemoveWaiter(waiter)", "_ = waiter",
 			"network/rpc", "CanceledHeldCall",
