@@ -84,4 +84,6 @@ On cores that other work saturated, that workload had 3,745 slow reads of the th
 
 On [60 machines](sixty-servers.md#evictions-of-slow-machines), five were evicted 19 times: a host withholds cycles only from a machine that wants them, so each passed its probation while idle. During each round of its probation, a server now spins on as many cores as its peers use, at most half of its own. Giving it a few regions instead was not built, since their clients would pay for the test. Only a simulated test shows the effect; it has not run on such a host.
 
+An idle server has four processors, and the load has two workers for each core. With two workers on each processor, nothing polled the network: an echo's second-highest latency was 15 to 25 ms in 20 of 20 rounds, above the limit of 12 ms, against 2 to 10 ms with one. A healthy server would have stayed evicted wherever its peers use four cores. Each worker now adds a processor.
+
 I first multiplied the probation by eight for each eviction within a day. On 18 machines, the hosts then turned out to withhold time from a different machine every minute. By arithmetic, all would have reached the longest probation, and filled the limit of a tenth with healthy machines. It now grows fourfold, up to 90 minutes, and only after an eviction within five minutes of the return.

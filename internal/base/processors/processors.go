@@ -66,7 +66,7 @@ func FollowLoad(ctx context.Context, getMinCount func() int) {
 		}
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
 		sampledAt, cpuTime = time.Now(), GetCPUTime()
-		policy.setMinCount(getMinCount())
+		policy.setMinCount(getMinCount() + int(loadWorkerCount.Load()))
 		isDelayed := delays.takeDelayedFraction() > maxDelayedFraction
 		isDelayed = hasShortage.Swap(false) || isDelayed
 		policy.addSample(sample{
