@@ -148,7 +148,7 @@ func TestRedirectNeedsNoCatalogRequest(t *testing.T) {
 }
 
 func TestDrainCostsFewRedirects(t *testing.T) {
-	for _, testCase := range []struct{ regionCount, maxRedirectCount int }{{400, 1}, {8000, 16}} {
+	for _, testCase := range []struct{ regionCount, maxRedirectCount, maxCatalogRequestCount int }{{400, 1, 2}, {8000, 16, 3}} {
 		keys := formatKeys(testCase.regionCount, 1)
 		runWithCluster(t, keys, func(t *testing.T, cluster *fakeCluster, table *Table) {
 			cluster.putRows(keys...)
@@ -166,7 +166,8 @@ func TestDrainCostsFewRedirects(t *testing.T) {
 				}
 				require.LessOrEqual(t, int(table.client.GetCounters().RedirectCount-initialCount), testCase.maxRedirectCount)
 			}
-			require.LessOrEqual(t, int(table.client.GetCounters().CatalogRequestCount), 3, "the load, the poll that reports the added servers, and its renewal")
+			require.LessOrEqual(t, int(table.client.GetCounters().CatalogRequestCount), testCase.maxCatalogRequestCount,
+				"the load, the poll that reports the added servers, and in a long run its renewal")
 		})
 	}
 }

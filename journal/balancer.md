@@ -51,6 +51,8 @@ A pass no longer waits for the steps of the last one, so a copy of gigabytes del
 | A scan's cost is its elapsed time | A server whose core other processes took looked hot, and kept 5 of 16 regions | Scaled down to the server's processor time |
 | Plan the parts only if the server is still hot | The split hid the saturation, and the counts moved cold regions instead | It stays hot until its parts have been planned |
 | 120 parts on 60 servers, all moved at once | Writes stalled for up to 10 s, and 329 batches failed: each paused region waited for all the others' flushes | One part a server, six moves at a time: none failed, the longest took 1 s |
+| A measured capacity ends only after six hours, or at 1.5 times its rate | Simulation: after a minute at a tenth of its speed, a server kept 16 of 50 regions, and so could never show that rate | It also ends when a request takes half of the processor time that it took then |
+| Receivers within 1.1 times the mean, whatever the source's rate | Simulation: one of four servers, at a tenth of its speed, lowered the mean so far that no other had room | Their limit rises by their share of its deficit |
 | 16 moves a pass | Four passes for 59 parts | As many as there are servers |
 
 A move copies whole files, so 59 parts would each copy their parent three times. I first made the planner wait for their compaction. The owner now rewrites a part under a quarter of its file before it copies it. I expected that to shorten the moves, and it did not with a parent of 5 MB: the limit of 16 was the cause. Its gain for a large parent is arithmetic.

@@ -309,3 +309,26 @@ func BenchmarkPlanPass(b *testing.B) {
 		})
 	}
 }
+
+func TestServerIsFilledAgainAfterATransientShortageOfProcessors(t *testing.T) {
+	runSeeds(t, []int{4, 12}, func(t *testing.T, s *simulation) {
+		s.addTable(1, 50*len(s.servers), 0.3*s.getCapacity(), 0.2)
+		s.capacities[1] = serverCapacity / 10
+		s.runFor(time.Minute)
+		require.Less(t, s.countRegions(0)[0], 25)
+		delete(s.capacities, 1)
+		s.runUntilRest(2*restPassCount, restPassCount)
+		require.InDelta(t, 50, s.countRegions(0)[0], 8)
+	})
+}
+
+func TestClusterNearItsCapacityComesToRest(t *testing.T) {
+	for _, utilization := range []float64{0.8, 0.9, 0.97, 1.05} {
+		runSeeds(t, []int{4, 12}, func(t *testing.T, s *simulation) {
+			regionCount := len(s.addTable(1, 16*len(s.servers), utilization*s.getCapacity(), 0.8))
+			s.runFor(10 * time.Minute)
+			require.Less(t, s.runFor(30*time.Minute), regionCount/8, "utilization=%v", utilization)
+			require.Less(t, len(s.regions), 2*regionCount, "utilization=%v", utilization)
+		})
+	}
+}

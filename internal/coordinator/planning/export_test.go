@@ -6,6 +6,7 @@ const (
 	CountTolerance         = countTolerance
 	UtilizationTolerance   = utilizationTolerance
 	MaxCountMovesPerServer = maxCountMovesPerServer
+	MaxMovesPerServer      = maxMovesPerServer
 	SuccessorCheckPeriod   = successorCheckPeriod
 	HotMemory              = hotMemory
 )

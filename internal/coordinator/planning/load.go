@@ -28,6 +28,8 @@ const (
 	hotMemory = 10 * time.Minute
 	// For capacityMemory, the rate that has saturated a server bounds what it receives.
 	capacityMemory = 6 * time.Hour
+	// That ends once a request takes 1/refutingCostFactor of the processor time that it took then.
+	refutingCostFactor = 2
 )
 
 // loadLimit bounds the server that receives a move. Each is below what makes a server hot.
@@ -46,10 +48,17 @@ type Saturation struct {
 	IsQueueing bool
 }
 
-// measuredCapacity is the rate that a server served at time, when it was saturated.
+// measuredCapacity is the rate that a server served at time, when it was saturated, and its utilization then.
 type measuredCapacity struct {
-	rate float64
-	time time.Time
+	rate, utilization float64
+	time              time.Time
+}
+
+// isRefutedBy reports whether the server now serves far more, or needs far less of its processors for a request.
+// One that was emptied during a transient shortage would never receive the rate that shows its recovery.
+func (c measuredCapacity) isRefutedBy(sustainedRate float64, saturation Saturation) bool {
+	return sustainedRate > hotRateFactor*c.rate ||
+		saturation.ProcessorCount > 0 && sustainedRate*c.utilization > refutingCostFactor*c.rate*saturation.PeakUtilization
 }
 
 // serverLoad is the load of one server as the planned steps leave it.
@@ -108,9 +117,9 @@ func (b *balancePass) measureLoads() {
 			server.isHot, server.isSaturated = true, atSplit.isSaturated
 		}
 		if server.isSaturated {
-			b.capacities[server.Id] = measuredCapacity{max(server.rate, b.splitLoads[server.Id].rate/demandFactor), b.Time}
+			b.capacities[server.Id] = measuredCapacity{max(server.rate, b.splitLoads[server.Id].rate/demandFactor), server.Saturation.Utilization, b.Time}
 			server.scale, server.rate = demandFactor, demandFactor*server.rate
-		} else if capacity := b.capacities[server.Id]; b.Time.Sub(capacity.time) > capacityMemory || sustainedRate > hotRateFactor*capacity.rate {
+		} else if capacity := b.capacities[server.Id]; b.Time.Sub(capacity.time) > capacityMemory || capacity.isRefutedBy(sustainedRate, server.Saturation) {
 			delete(b.capacities, server.Id)
 		}
 		server.capacity = cmp.Or(b.capacities[server.Id].rate, math.Inf(1))

@@ -130,9 +130,16 @@ func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []planni
 		}
 		stepCounts := map[uint64]int{}
 		for _, move := range plan.Moves {
+			maxStepCount := planning.MaxMovesPerServer
+			switch move.Reason {
+			case "region counts are uneven":
+				maxStepCount = planning.MaxCountMovesPerServer
+			case "its owner is hot":
+				maxStepCount = max(2*planning.MaxMovesPerServer, len(servers))
+			}
 			for _, serverID := range []uint64{move.Region.Route.ServerId, move.Target.Id} {
 				stepCounts[serverID]++
-				require.LessOrEqual(t, stepCounts[serverID], planning.MaxCountMovesPerServer, move.Reason)
+				require.LessOrEqual(t, stepCounts[serverID], maxStepCount, move.Reason)
 			}
 			move.Region.Route.ServerId, move.Region.Manifest.ReplicaServerIds = move.Target.Id, move.ReplicaIDs
 		}

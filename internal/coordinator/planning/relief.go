@@ -105,7 +105,9 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 		if !isSteady(region) {
 			continue
 		}
-		target := b.selectReceiver(source, region, b.getMaxRate(reliefLimit))
+		// A saturated server below the mean leaves all others above it.
+		deficitRate := max(b.meanRate-source.rate, 0) / float64(max(len(b.servers)-1, 1))
+		target := b.selectReceiver(source, region, b.getMaxRate(reliefLimit)+deficitRate)
 		if target == nil && (!isDivisible(region) || rate < max(2*minPartRate, minSplitShare*source.rate)) {
 			target = b.selectReceiver(source, region, maxExchangeShare*source.rate)
 		}

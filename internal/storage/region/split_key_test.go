@@ -14,14 +14,21 @@ func TestFindSplitKey(t *testing.T) {
 			require.NoError(h.t, err)
 			require.True(h.t, string(key) > formatKey(low) && string(key) < formatKey(high), "key %q", key)
 		}
-		h.putRows(0, 1, "v")
+		for range 1000 {
+			h.putRows(0, 1, "v")
+		}
 		key, err := h.region.FindSplitKey()
 		require.NoError(h.t, err)
 		require.Nil(h.t, key)
+		require.Empty(h.t, h.findLoadSplitKeys(2))
 		h.putRows(0, 10_000, "v")
 		requireKeyBetween(2000, 8000)
 		h.flushRegion()
 		requireKeyBetween(4000, 6000)
+		h.readKeys(5000, func(number int) int { return 9000 + number%999 })
+		keys := h.findLoadSplitKeys(2)
+		require.Len(h.t, keys, 1)
+		require.True(h.t, keys[0] > formatKey(9200) && keys[0] < formatKey(9800), "key %q", keys[0])
 	})
 }
 
