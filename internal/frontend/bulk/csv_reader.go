@@ -15,6 +15,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 var errNotUTF8 = errors.New("text is not UTF-8; save the file as UTF-8, or pass --encoding, such as --encoding windows-1252")
@@ -252,6 +253,7 @@ func (r *csvReader) parseFields(record []string) error {
 		if r.refusesValue[index] && text != "" {
 			return contradictionError{fmt.Errorf("column %d has the value %.64q, but an empty or repeated name; --generate-names imports it as %.64q", index+1, text, r.mapper.names[index])}
 		}
+		fieldType := r.mapper.fieldTypes[index]
 		switch {
 		case r.mapper.columns[index].Family == nil:
 			if r.options.HasDecimalComma && strings.HasSuffix(trimmed, ".000") && decimalCommaPattern.MatchString(trimmed) &&
@@ -260,6 +262,7 @@ func (r *csvReader) parseFields(record []string) error {
 			}
 		case slices.Contains(r.options.NullTexts, trimmed):
 			text = trimmed
+		case fieldType == schema.TypeText || fieldType == schema.TypeBytea: // It is no number, whatever it resembles.
 		case r.options.HasDecimalComma:
 			if converted, err := r.numbers.convertNumber(trimmed, index, r.line); err != nil {
 				return err
@@ -273,6 +276,9 @@ func (r *csvReader) parseFields(record []string) error {
 		}
 		unescaped := unescapeField(text)
 		r.fields[index] = field{text: unescaped, isPresent: text != "", isEscaped: unescaped != text && text[1] == '"'}
+		if content, isEncoded := decodeBytea(text); isEncoded && fieldType == schema.TypeBytea {
+			r.fields[index].text, r.fields[index].isEscaped = content, true
+		}
 	}
 	return nil
 }

@@ -202,7 +202,7 @@ func (m *recordMapper) setNames(recordNames []string) (err error) {
 	m.timestampIndexes, _ = m.timestampTemplate.findColumns(names)
 	m.partValues = make([]partValue, len(m.template)+len(m.timestampTemplate))
 	m.columns, m.cellOrder = make([]client.Column, len(names)), make([]int, len(names))
-	m.typedColumns = make([]*schema.Column, len(names))
+	m.typedColumns, m.fieldTypes = make([]*schema.Column, len(names)), make([]schema.Type, len(names))
 	isUsed := map[string]bool{}
 	for index, name := range names {
 		m.cellOrder[index] = index
@@ -214,8 +214,11 @@ func (m *recordMapper) setNames(recordNames []string) (err error) {
 				m.columns[index] = client.Column(m.typedColumns[index].Cell)
 			} else if m.columns[index], err = m.resolveColumn(name); err != nil {
 				return err
+			} else if findColumn(names, keyColumnName) < 0 { // Only the stored form has the bytes of a binary column.
+				m.typedColumns[index] = m.findCellColumn(m.columns[index].Family, m.columns[index].Qualifier)
 			}
 		}
+		m.fieldTypes[index] = m.findFieldType(index, name)
 		fullName := string(m.columns[index].Family) + ":" + string(m.columns[index].Qualifier)
 		if isUsed[name] || isUsed[fullName] {
 			return fmt.Errorf("column %.64q occurs twice", name)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -148,7 +149,8 @@ func (w *typedCSVWriter) addRecord(key []byte, values []schema.Value) error {
 		switch value := values[index]; {
 		case value.Type != schema.TypeText && value.Type != schema.TypeBytea:
 			w.record[position] = value.String()
-		case isTotalsLabel(value.GetText()): // Import takes no escaped field for a label.
+		case isTotalsLabel(value.GetText()), value.Type == schema.TypeBytea && strings.HasPrefix(value.GetText(), `\x`):
+			// Import takes no escaped field for a label, or for hexadecimal digits.
 			w.record[position] = quoteField(value.GetText())
 		default:
 			w.record[position] = EscapeField(value.GetText())

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,7 +22,9 @@ type typedMapper struct {
 	cellColumns map[string][]*schema.Column
 	// typedColumns has, for each field, nil or the column whose name it has.
 	typedColumns []*schema.Column
-	keyValues    []schema.Value
+	// fieldTypes has the type of each field's column, in the key too, or TypeNull.
+	fieldTypes []schema.Type
+	keyValues  []schema.Value
 }
 
 func (m *recordMapper) loadSchema(info client.TableInfo) (err error) {
@@ -65,6 +68,36 @@ func (m *recordMapper) findTypedColumn(name string) *schema.Column {
 		return nil
 	}
 	return &m.schema.Columns[index]
+}
+
+// findCellColumn returns the column that is stored in a cell, or nil.
+func (m *recordMapper) findCellColumn(family, qualifier []byte) *schema.Column {
+	for _, column := range m.cellColumns[string(qualifier)] {
+		if string(column.Cell.Family) == string(family) {
+			return column
+		}
+	}
+	return nil
+}
+
+func (m *recordMapper) findFieldType(index int, name string) schema.Type {
+	if m.typedColumns[index] != nil {
+		return m.typedColumns[index].Type
+	}
+	if partIndex := slices.Index(m.keyIndexes, index); m.usesSchemaKey && partIndex >= 0 && len(m.keyIndexes) == len(m.schema.KeyParts) && name != keyColumnName {
+		return m.schema.Columns[m.schema.KeyParts[partIndex].Column].Type
+	}
+	return schema.TypeNull
+}
+
+// decodeBytea reads \x and hexadecimal digits, as PostgreSQL and the sql command write a bytea.
+func decodeBytea(text string) (content string, isEncoded bool) {
+	digits, hasPrefix := strings.CutPrefix(text, `\x`)
+	if !hasPrefix {
+		return "", false
+	}
+	decoded, err := hex.DecodeString(digits)
+	return string(decoded), err == nil
 }
 
 // appendTypedValue appends the stored bytes of a field. It converts only a binary column, and a time that the schema would not read.
@@ -118,10 +151,7 @@ func (m *recordMapper) checkTypes(next client.Row) error {
 	}
 	for index := range next.Cells {
 		cell := &next.Cells[index]
-		for _, column := range m.cellColumns[string(cell.Qualifier)] {
-			if string(column.Cell.Family) != string(cell.Family) {
-				continue
-			}
+		if column := m.findCellColumn(cell.Family, cell.Qualifier); column != nil {
 			if _, fits := column.DecodeCell(cell.Value); !fits {
 				return column.NewCellError(next.Key, cell.Value)
 			}

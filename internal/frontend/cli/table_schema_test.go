@@ -44,6 +44,7 @@ func checkSchemaCommands(t *testing.T) {
 		requireFailure(t, "import typed "+writeTemporaryFile(t, "site,meter,time,kwh,pulses\n"+line), expectedMessage)
 	}
 	checkKeyTimeCommands(t)
+	checkTypedFields(t)
 
 	directory := t.TempDir()
 	for index, arguments := range []string{"rows.csv", "rows.parquet", "rows.jsonl", "raw.csv --raw", "raw.parquet --raw"} {
@@ -77,6 +78,23 @@ func checkSchemaCommands(t *testing.T) {
 	require.Equal(t, typedHeader+typedRows, requireSuccess(t, "export typed --format csv"))
 	requireSuccess(t, "table schema typed --remove")
 	requireFailure(t, "table schema typed", "has no schema")
+}
+
+// checkTypedFields imports fields that only their column's type tells from other values.
+func checkTypedFields(t *testing.T) {
+	const expected = "id,code,blob,volts,kwh\n" + `\x01,1.234,\x00ff,230.1234,1234.5` + "\n" + `\x02,"1,5",\x5c783030,,` + "\n"
+	for _, table := range []string{"fields", "fields-copy"} {
+		requireSuccess(t, "table create "+table+" --family m")
+		require.NoError(t, setSchema(t, table, "{id}", "id bytea, code text, blob bytea, volts double precision binary, kwh numeric"))
+	}
+	input := "id;code;blob;m:volts;kwh\n" + `\x01;1.234;\x00ff;230,1234;1.234,5` + "\n" + `\x02;1,5;\x5c783030;;` + "\n"
+	requireSuccess(t, "import fields --decimal-comma "+writeTemporaryFile(t, input))
+	requireSuccess(t, "import fields-copy "+writeTemporaryFile(t, requireSuccess(t, "export fields --format csv")))
+	for _, table := range []string{"fields", `"fields-copy"`} {
+		output, err := executeCommand(t, "sql", "--csv", "SELECT * FROM "+table)
+		require.NoError(t, err)
+		require.Equal(t, expected, output, table)
+	}
 }
 
 func checkKeyTimeCommands(t *testing.T) {
