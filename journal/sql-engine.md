@@ -25,7 +25,7 @@ Reading the grammar, and comparing with PostgreSQL, showed input whose tree has 
 
 ## Plans
 
-- **Slots.** Each column and result has one slot for the whole statement, and a node emits a row by calling its consumer. A subquery's column is the expression that defines it, so Superset's wrapping subquery hides nothing from the optimizer. The cost is that grouping is checked after that substitution; see the differences below.
+- **Slots.** Each column and result has one slot for the whole statement, and a node emits a row by calling its consumer. A subquery's column is the expression that defines it, so Superset's wrapping subquery hides nothing from the optimizer. The checks of grouping must then tell such a column from its definition, by `isSubqueryColumn`.
 - **Errors are panics** inside the engine, recovered at each entry point. That removes a check from every function, and a defect fails one statement instead of the gateway.
 - **Joins** hold the side with fewer key parts, and pass its keys to the other scan. There are no statistics.
 - **Partial groups** are keyed by everything of the scan that a key, a condition or a join reads. For a feeder's curve that would be meter and time, one group for each row. So the join divides its meters into classes with equal remaining columns, and scans each class without grouping by meter.
@@ -54,9 +54,15 @@ The grammar in `generator_test.go` and about 200 handwritten edge cases found th
 - PostgreSQL does not evaluate the other arguments of a call with a NULL literal, so they cannot fail.
 - A cast of `ARRAY[…]` applies to each element, and `USING` prefers the left column even if that is a cast.
 
+A later review added 14 combinations of key layouts and encodings with 1,500 queries each, 1,000 queries on 22,000 readings at regular times, and about 270 handwritten statements. It found no wrong value, but these:
+
+- Grouping and `DISTINCT` were checked after a subquery's columns had been replaced, so they accepted too much. Such a column now carries a mark.
+- A substring kept its whole source, which the budget did not count: a sort of 400,000 short prefixes held 2,351 MiB under a budget of 64. Substrings are now copied.
+- The groups' slices doubled, so 1.25 million groups near the budget of 512 MiB took 984 MB of resident memory, twice. With chunks of 256 groups and a limit on the command's heap they took 522 and 532 MB. The two changes were not measured apart.
+
 These remain:
 
-- Some statements that PostgreSQL 15 rejects return the evident result: the syntax of later releases, an unused window with an unknown column, an ungrouped column of a subquery that is constant or equals a grouped one, and some malformed regular expressions.
+- Some statements that PostgreSQL 15 rejects return the evident result: `OVER (w)` of a window with a frame, a `FULL JOIN` without an equality, `a IS NOT NULL` grouped by `a IS NULL`, and some malformed regular expressions.
 - An error in a value that the result does not need depends on the plan, as it does in PostgreSQL.
 - The servers do not tell an overflow of a sum of doubles from a stored `Infinity`, so an infinite partial sum is an error in both cases.
 - `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.

@@ -20,8 +20,10 @@ func measureLiveBytes() int64 {
 // Each statement holds all its rows when it emits the first. The test is not parallel, because it measures the process.
 func TestBudgetCoversTheLiveHeap(t *testing.T) {
 	const slackBytes = 1 << 20
-	// 33,000 rows are just above a power of two, where a doubled slice wastes the most.
-	texts := []string{"SELECT g, count(*), sum(g), min(g), max(g) FROM generate_series(1, 33000) g GROUP BY 1"}
+	var texts []string
+	for _, groupCount := range []string{"20000", "25000", "31000", "38000"} { // A slice that doubles is almost half empty at one of them.
+		texts = append(texts, "SELECT g, count(*), sum(g), min(g), max(g) FROM generate_series(1, "+groupCount+") g GROUP BY 1")
+	}
 	for _, substring := range []string{
 		"left(t, 5)", "substr(t, 2, 3)", "rtrim(t, ' ')", "split_part(t, ' ', 1)", "t::varchar(5)", "t::name", "rpad('', 5, t)", "(string_to_array(t, ' ' || repeat(' ', 999)))[1]", "(('{a,' || t || '}')::text[])[1]",
 	} {
