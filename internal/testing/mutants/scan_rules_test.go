@@ -175,6 +175,16 @@ var scanMutants = []mutant{
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
+		"scan: vector, a negative sum that may overflow is added by value",
+		"protocol/aggregate/accumulator.go", "max(^lowest, highest)", "max(lowest, highest)",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: vector, a filtered negative sum that may overflow is added by value",
+		"protocol/aggregate/accumulator.go", "(number^number>>63)", "max(number, 0)",
+		"protocol/aggregate", "SumNumbers",
+	},
+	{
 		"scan: vector, a sum has the scale of its values",
 		"protocol/aggregate/accumulator.go", "scale := max(int(format.MinScale),", "scale := max(int(format.Scale),",
 		"storage/merge", "SeriesMatchModel",
