@@ -102,6 +102,9 @@ func (c *compactor) replaceFiles(ctx context.Context, selectFiles func(*pb.Manif
 	if inputs.IsEmpty() {
 		return nil
 	}
+	if group := compaction.SelectPrecedingFiles(set.manifest); inputs.Start < group.End && (inputs.Start > 0 || inputs.End < group.End) {
+		return fmt.Errorf("inputs=%v has only a part of the %d files that precede a schema change: %w", inputs, group.End, ErrInvalid)
+	}
 	rewrite := r.engine.newJob(ctx, r.keys, set.manifest, pb.FilePurpose_FILE_PURPOSE_COMPACTION)
 	defer rewrite.releaseFiles()
 	if !compaction.SelectMarkedFiles(set.manifest).IsEmpty() || set.manifest.SchemaChange != nil {

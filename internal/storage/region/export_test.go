@@ -18,6 +18,11 @@ func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int)
 	})
 }
 
+// CompactInterval compacts inputs, whether or not a plan could choose them.
+func (r *Region) CompactInterval(ctx context.Context, inputs compaction.Interval) error {
+	return r.compactor.compactSelectedFiles(ctx, func(*pb.Manifest) compaction.Interval { return inputs })
+}
+
 // CountStoredRequestEntries returns the number of entries in the request blocks of the region's files.
 func (r *Region) CountStoredRequestEntries() (entryCount int, err error) {
 	set, _ := r.acquireSources()

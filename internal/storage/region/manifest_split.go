@@ -46,10 +46,12 @@ func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
 const maxSharedFraction = 0.25
 
 // RewriteSharedFiles gives the region files of its own in place of those of which a split has left it a small part.
+// It omits the files that must be compacted together: those that precede a schema change, or are marked.
 func (r *Region) RewriteSharedFiles(ctx context.Context) error {
 	selectFile := func(manifest *pb.Manifest) compaction.Interval {
 		index := slices.IndexFunc(manifest.Files, func(reference *pb.FileReference) bool {
-			return float64(reference.ReferencedBytes) < maxSharedFraction*float64(reference.File.SizeBytes)
+			isShared := float64(reference.ReferencedBytes) < maxSharedFraction*float64(reference.File.SizeBytes)
+			return isShared && !reference.PrecedesSchemaChange && !reference.IsMarkedForCompaction
 		})
 		return compaction.Interval{Start: max(index, 0), End: index + 1}
 	}

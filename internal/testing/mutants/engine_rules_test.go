@@ -124,6 +124,16 @@ var engineMutants = []mutant{
 		"storage/region", "EngineMatchesModel",
 	},
 	{
+		"engine: a move rewrites no single file of a requested compaction",
+		"storage/region/manifest_split.go", " && !reference.IsMarkedForCompaction", "",
+		"storage/region", "RewriteOfSharedFilesKeepsARequestedCompaction",
+	},
+	{
+		"engine: a compaction has all files that precede a schema change, or none",
+		"storage/region/compact.go", "inputs.Start > 0 || inputs.End < group.End", "false",
+		"storage/region", "CompactionRefusesAPartOfTheGroup",
+	},
+	{
 		"engine: a read ignores writes after its read point",
 		"storage/memtable/snapshot.go", "current.timestamp > s.readPoint", "false",
 		"storage/region", "WriteIsInvisibleUntilDurable",
