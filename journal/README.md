@@ -126,6 +126,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 ## Front ends
 
 - [The SQL engine: its parser, its plans and its comparison with PostgreSQL](sql-engine.md)
+- [PostgreSQL's protocol and catalog in the gateway](postgres-port.md)
 - [The Bigtable adapter](bigtable-adapter.md)
 - [Aggregate families](aggregate-families.md)
 - [The gateway and resends](gateway.md)

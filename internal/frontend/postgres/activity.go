@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"net"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
+
+// maxActivityQueryBytes bounds the text that an idle connection keeps.
+const maxActivityQueryBytes = 16 << 10
 
 // activity is what pg_stat_activity shows of a connection.
 type activity struct {
@@ -26,6 +30,9 @@ type activity struct {
 // beginActivity refuses a certificate that was revoked, which the servers cannot see.
 func (c *connection) beginActivity(query string, cancel context.CancelFunc) {
 	raiseError(value.InsufficientPrivilege, access.Authorize(c.identity, pb.Right_RIGHT_NONE, nil))
+	if len(query) > maxActivityQueryBytes {
+		query = strings.ToValidUTF8(query[:maxActivityQueryBytes], "") + "..."
+	}
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -63,6 +63,8 @@ func appendBinary(c *value.Context, buffer []byte, t *value.Type, v value.Value)
 		return appendIntegers(buffer, 4, v.GetInteger()-epochDays)
 	case t == value.Timestamp || t == value.Timestamptz:
 		return appendIntegers(buffer, 8, v.GetInteger()-epochMicroseconds)
+	case t.Element == nil && t.Size < 0:
+		panic(value.Unsupportedf("the binary format of type %s", t))
 	case t.Element == nil: // An integer holds the other types, and the bits of a double precision.
 		return appendIntegers(buffer, int(t.Size), v.GetInteger())
 	case len(v.GetElements()) == 0:
@@ -152,7 +154,9 @@ func (r *binaryReader) readValue(c *value.Context) value.Value {
 		r.checkFormat(microseconds >= 0 && microseconds <= dayMicroseconds)
 		return value.NewInteger(microseconds)
 	case t.Element == nil:
-		return value.NewInteger(r.readInteger(int64(t.Size)))
+		integer := r.readInteger(int64(t.Size))
+		r.checkFormat(integer >= 0 || t == value.Int2 || t == value.Int4 || t == value.Int8) // The others hold OIDs.
+		return value.NewInteger(integer)
 	}
 	dimensionCount, _, elementOID := r.readInteger(4), r.readInteger(4), r.readInteger(4)
 	if r.checkFormat(uint32(elementOID) == r.t.Element.OID); dimensionCount == 0 {

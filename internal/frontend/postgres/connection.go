@@ -72,7 +72,7 @@ type connection struct {
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 	c := &connection{
-		server: s, socket: socket, stream: socket, startTime: time.Now(),
+		server: s, socket: socket, stream: transport.UseRawSyscalls(socket), startTime: time.Now(),
 		statements: map[string]*preparedStatement{}, portals: map[string]*portal{},
 	}
 	c.ctx, c.terminate = context.WithCancel(ctx)
@@ -122,13 +122,13 @@ func (c *connection) readStartupMessage() (code uint32, body []byte) {
 // startSession returns false after a cancel request.
 func (c *connection) startSession() bool {
 	raiseError(protocolViolation, c.socket.SetDeadline(time.Now().Add(startupTimeout)))
-	config := c.server.config.TLS
+	config, plaintext := c.server.config.TLS, c.stream
 	code, body := c.readStartupMessage()
 	for ; code == tlsRequestCode || code == gssRequestCode; code, body = c.readStartupMessage() {
-		if code == tlsRequestCode && config != nil && c.stream == c.socket {
+		if code == tlsRequestCode && config != nil && c.stream == plaintext {
 			c.output = append(c.output, 'S')
 			c.flushOutput()
-			c.stream = tls.Server(c.socket, config)
+			c.stream = tls.Server(plaintext, config)
 		} else {
 			c.output = append(c.output, 'N')
 			c.flushOutput()
@@ -142,7 +142,7 @@ func (c *connection) startSession() bool {
 		}
 		return false
 	}
-	if config != nil && c.stream == c.socket {
+	if config != nil && c.stream == plaintext {
 		panic(value.Errorf(invalidAuthorization, "this port needs TLS with a client certificate: set sslmode, sslrootcert, sslcert and sslkey"))
 	}
 	c.identity = transport.GetIdentity(c.stream)
@@ -162,8 +162,8 @@ func (c *connection) startSession() bool {
 
 func (c *connection) applyStartupMessage(startup *pgproto3.StartupMessage) {
 	// The certificate decides the rights, whatever user the caller names.
-	c.UserName = cmp.Or(c.identity.Name, startup.Parameters["user"])
-	c.DatabaseName = cmp.Or(startup.Parameters["database"], startup.Parameters["user"])
+	c.UserName = value.Name.Parse(nil, cmp.Or(c.identity.Name, startup.Parameters["user"])).GetText()
+	c.DatabaseName = value.Name.Parse(nil, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])).GetText()
 	database := callerDatabase{c.server, transport.Identity{Name: c.identity.Name, Role: c.identity.Role}}
 	c.ListTables = database.listTables
 	c.session = c.server.engine.NewSession(sql.SessionOptions{Database: database, FindRelation: findRelation, Extension: c, Deallocate: c.deallocateStatements})

@@ -156,3 +156,38 @@ func TestLimitsFailOnlyTheRequestThatExceedsThem(t *testing.T) {
 		require.Equal(t, "7.250", runQuery(first, readOneRow))
 	})
 }
+
+func TestSuspendedPortalsAreBoundedAndReadWhileTheOwnerFails(t *testing.T) {
+	runWithFixture(t, Config{MemoryBytes: 64 << 20}, func(t *testing.T, f *fixture) {
+		connection := f.openConnection(nil)
+		exchangeMessages(t, connection, messages{&pgproto3.Parse{Name: "all", Query: "SELECT meter_id FROM readings"}})
+		require.Empty(t, runQuery(connection, "BEGIN; SAVEPOINT s"))
+		var replies []string
+		for index := range 20 {
+			require.Empty(t, runQuery(connection, "ROLLBACK TO s"))
+			name := fmt.Sprint(index)
+			replies = exchangeMessages(t, connection, messages{&pgproto3.Bind{DestinationPortal: name, PreparedStatement: "all"}, &pgproto3.Execute{Portal: name, MaxRows: 1}})
+		}
+		require.Equal(t, "53200", replies[1], "no row precedes the refusal")
+		require.Empty(t, runQuery(connection, "ROLLBACK TO s"))
+		f.KillServer(f.FindOwner("readings", nil))
+		require.Contains(t, fmt.Sprint(exchangeMessages(t, connection, messages{&pgproto3.Execute{Portal: "0"}})), fmt.Sprint(&pgproto3.CommandComplete{CommandTag: []byte("SELECT 99")}))
+		require.Equal(t, "7.250", runQuery(connection, readOneRow))
+	})
+}
+
+func TestParameterNamesANewTable(t *testing.T) {
+	runWithFixture(t, Config{}, func(t *testing.T, f *fixture) {
+		connection := f.openConnection(nil)
+		findTable := func() error {
+			return connection.ExecParams(t.Context(), "SELECT $1::regclass::oid", [][]byte{[]byte("readings")}, nil, nil, nil).Read().Err
+		}
+		require.NoError(t, findTable())
+		require.NoError(t, f.native.Table("readings").Drop(t.Context()))
+		require.Equal(t, "42P01", getCode(findTable()))
+		createReadings(t, f.native)
+		require.NoError(t, findTable())
+		record := connection.ExecParams(t.Context(), "SELECT information_schema._pg_expandarray('{1}')", nil, nil, nil, []int16{pgproto3.BinaryFormat}).Read()
+		require.Equal(t, "0A000", getCode(record.Err))
+	})
+}

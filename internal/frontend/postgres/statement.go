@@ -19,6 +19,8 @@ const (
 	statementBaseBytes, bytesPerTextByte = 2 << 10, 64
 	// suspendedPortalBytes estimates the stack and the pages of a scan that waits for the next Execute.
 	suspendedPortalBytes = 1 << 20
+	// maxUnreservedTextBytes lets a connection at its limit run ROLLBACK or DEALLOCATE.
+	maxUnreservedTextBytes = 128
 	// maxColumnCount is PostgreSQL's limit.
 	maxColumnCount = 1664
 	maxRowBytes    = 64 << 20
@@ -86,7 +88,9 @@ func estimateStatementBytes(text string) int64 {
 func (c *connection) runSimpleQuery(text string) {
 	c.closePortal("")
 	c.closeStatement("")
-	defer c.releaseMemory(c.reserveMemory(estimateStatementBytes(text)))
+	if len(text) > maxUnreservedTextBytes {
+		defer c.releaseMemory(c.reserveMemory(estimateStatementBytes(text)))
+	}
 	statements, err := sql.Parse(text)
 	raiseError(value.SyntaxError, err)
 	if len(statements) == 0 {
@@ -172,6 +176,7 @@ func (c *connection) bindPortal(message *pgproto3.Bind) {
 		panic(value.Errorf(protocolViolation, "got %d parameters, expected %d", len(message.Parameters), len(statement.ParameterTypes)))
 	}
 	p := &portal{statement: statement, parameters: make([]value.Value, len(message.Parameters)), formats: checkFormats(message.ResultFormatCodes, len(statement.Columns))}
+	c.ForgetTables() // A parameter of type regclass may name a new table.
 	formats, conversion := checkFormats(message.ParameterFormatCodes, len(p.parameters)), c.session.NewContext(c.ctx)
 	for index, field := range message.Parameters {
 		if t := statement.ParameterTypes[index]; field != nil && formats.getCode(index) == pgproto3.BinaryFormat {
@@ -223,6 +228,9 @@ func (c *connection) executePortal(p *portal, maxRowCount uint32) {
 	}
 	isNew := p.ctx == nil
 	if isNew {
+		if maxRowCount > 0 && p.statement.Columns != nil {
+			p.reservedBytes += c.reserveMemory(suspendedPortalBytes)
+		}
 		p.ctx, p.cancel = context.WithCancel(c.ctx)
 	} else if c.session.GetTransactionStatus() == 'E' {
 		panic(value.Errorf(value.InFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
@@ -241,9 +249,6 @@ func (c *connection) executePortal(p *portal, maxRowCount uint32) {
 	}
 	p.duration += c.endActivity()
 	if isSuspended {
-		if isNew {
-			p.reservedBytes += c.reserveMemory(suspendedPortalBytes)
-		}
 		c.sendMessage(&pgproto3.PortalSuspended{})
 		return
 	}

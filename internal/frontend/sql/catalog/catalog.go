@@ -46,6 +46,9 @@ type table struct {
 	oid  int64
 }
 
+// ForgetTables has the next use list the tables again, also with the same context.
+func (c *Catalog) ForgetTables() { c.tables, c.loadContext = nil, nil }
+
 func (c *Catalog) getCatalog() *Catalog { return c }
 
 func getCatalog(c *value.Context) *Catalog {
