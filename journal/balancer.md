@@ -53,6 +53,7 @@ A pass no longer waits for the steps of the last one, so a copy of gigabytes del
 | 120 parts on 60 servers, all moved at once | Writes stalled for up to 10 s, and 329 batches failed: each paused region waited for all the others' flushes | One part a server, six moves at a time: none failed, the longest took 1 s |
 | A measured capacity ends only after six hours, or at 1.5 times its rate | Simulation: after a minute at a tenth of its speed, a server kept 16 of 50 regions, and so could never show that rate | It also ends when a request takes half of the processor time that it took then |
 | Receivers within 1.1 times the mean, whatever the source's rate | Simulation: one of four servers, at a tenth of its speed, lowered the mean so far that no other had room | Their limit rises by their share of its deficit |
+| Offered load as 1.4 times the served for every saturated server | Simulation: a server at 85% without a queue fell to 47% beside a mean of 72%, and was refilled 10 minutes later; seed 126006 never came to rest | Only with a queue, or above 93%. A lower limit for the counts' receivers, 75%, only made other seeds fail. |
 | 16 moves a pass | Four passes for 59 parts | As many as there are servers |
 
 A move copies whole files, so 59 parts would each copy their parent three times. I first made the planner wait for their compaction. The owner now rewrites a part under a quarter of its file before it copies it. I expected that to shorten the moves, and it did not with a parent of 5 MB: the limit of 16 was the cause. Its gain for a large parent is arithmetic.
@@ -83,6 +84,7 @@ A pass over 100,000 regions on 120 or 1,000 servers takes 45 to 50 ms when the c
 
 - With 1,000 servers, reports are 10 s apart, and relief takes five times as long.
 - The split of a row with 40,000 increments a second stalls its region for 0.6 to 1 s, probably because each part loads the request ids of the whole. Without the split, the region's other rows would stay on the saturated server.
+- The parts of a split count as regions, so the counts may take further load from a server that was just relieved. One simulated server stayed at a fifth of the mean until its 10 minutes had passed.
 - A new leader has forgotten which servers were hot.
 - The work of log replicas is charged to nobody, and a get that reads the disk costs the same as any other.
 - Replicas do not move for the successors onto a disk that is 5% fuller than the emptiest, as in a rack with less space.

@@ -36,3 +36,5 @@ A move to a server outside the replica set takes the target's copyset with the l
 The offsets {0, 1, 4} put two copies into one of three alternating racks, and the substitutes gave some peers two copysets. With two racks, a substitute for the second member completed another copyset than the seed's. In a simulation with 60 servers, a successor then owned 1.62 times the mean after an eviction and a crash in a new table, and 1.54 times in a table that the balancer had spread over three racks.
 
 The ring now takes the first of five pairs of shapes that has no difference divisible by its number of racks, and with two racks starts from the member in the other one. Both cases stay within 1.35. Stored sets remain valid, and [the balancer](balancer.md#choice) changes only those that crowd a successor.
+
+That has a cost once, after an upgrade. In a simulation of 9 to 60 servers with the sets of 0.5.0, the balancer copied 3 to 19% of all replicas with two racks, 4 to 11% with three or four, and none with six or without racks. Nine real servers in three racks moved 82 of 360 regions, all after the last restart, and failed no request.

@@ -326,9 +326,20 @@ func TestClusterNearItsCapacityComesToRest(t *testing.T) {
 	for _, utilization := range []float64{0.8, 0.9, 0.97, 1.05} {
 		runSeeds(t, []int{4, 12}, func(t *testing.T, s *simulation) {
 			regionCount := len(s.addTable(1, 16*len(s.servers), utilization*s.getCapacity(), 0.8))
-			s.runFor(10 * time.Minute)
+			s.runFor(2 * planning.HotMemory) // The counts are evened out after the first.
 			require.Less(t, s.runFor(30*time.Minute), regionCount/8, "utilization=%v", utilization)
 			require.Less(t, len(s.regions), 2*regionCount, "utilization=%v", utilization)
 		})
 	}
+}
+
+func TestBusyServerWithoutAQueueKeepsAboutTheMeanLoad(t *testing.T) {
+	s := newSimulation(t, 1, 12, 0)
+	for _, region := range s.addTable(1, 40*len(s.servers), 0.68*s.getCapacity(), 0) {
+		if region.Route.ServerId == 1 {
+			region.offeredRate *= 1.28
+		}
+	}
+	require.Positive(t, s.runFor(time.Minute))
+	require.InDelta(t, 0.7, s.getDemands()[1], 0.05)
 }

@@ -17,8 +17,9 @@ const (
 	busyUtilization    = 0.85
 	busyRateFactor     = 1.2
 	queueingRateFactor = 1.1
-	// demandFactor estimates the offered rate of a saturated server from the served one.
-	demandFactor = 1.4
+	// demandFactor estimates the offered rate of a saturated server from the served one,
+	// unless it has no queue and is below fullUtilization: it then serves all that is offered.
+	demandFactor, fullUtilization = 1.4, 0.93
 	// minSustainedShare of the rate of a saturated server must have lasted for two intervals.
 	minSustainedShare = 0.6
 	// The saturation of a server that has given up or received load is outdated for this many report intervals.
@@ -63,7 +64,7 @@ func (c measuredCapacity) isRefutedBy(sustainedRate float64, saturation Saturati
 
 // serverLoad is the load of one server as the planned steps leave it.
 type serverLoad struct {
-	// rate is the served rate times scale, which is demandFactor for a saturated server.
+	// rate is the served rate times scale, which is demandFactor for a server that cannot serve all.
 	rate, scale, utilization float64
 	// capacity is infinite unless it was measured.
 	capacity           float64
@@ -112,13 +113,16 @@ func (b *balancePass) measureLoads() {
 			sustainedRate > getSaturatedFactor(server.Saturation)*peakMean && !b.isSaturationOutdated(server)
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
+		if server.isSaturated && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization) {
+			server.scale = demandFactor
+		}
 		// A split disturbs the load, and has been useless unless its parts move.
 		if atSplit, hasSplit := b.splitLoads[server.Id]; hasSplit && len(server.owned) > 0 {
-			server.isHot, server.isSaturated = true, atSplit.isSaturated
+			server.isHot, server.isSaturated, server.scale = true, atSplit.isSaturated, atSplit.scale
 		}
 		if server.isSaturated {
-			b.capacities[server.Id] = measuredCapacity{max(server.rate, b.splitLoads[server.Id].rate/demandFactor), server.Saturation.Utilization, b.Time}
-			server.scale, server.rate = demandFactor, demandFactor*server.rate
+			b.capacities[server.Id] = measuredCapacity{max(server.rate, b.splitLoads[server.Id].rate/server.scale), server.Saturation.Utilization, b.Time}
+			server.rate *= server.scale
 		} else if capacity := b.capacities[server.Id]; b.Time.Sub(capacity.time) > capacityMemory || capacity.isRefutedBy(sustainedRate, server.Saturation) {
 			delete(b.capacities, server.Id)
 		}

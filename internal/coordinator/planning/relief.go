@@ -89,7 +89,7 @@ func (b *balancePass) planIsolation(source *balanceServer, busiest *Region) {
 func (b *balancePass) planLoadSteps(source *balanceServer) {
 	maxRate, maxMoveCount := b.getMaxRate(reliefLimit), min(max(2*maxMovesPerServer, len(b.servers)), maxUrgentMovesPerServer)
 	if source.isSaturated {
-		maxRate, maxMoveCount = min(b.meanRate, source.rate/demandFactor*reliefLimit.utilization), maxUrgentMovesPerServer
+		maxRate, maxMoveCount = min(b.meanRate, source.rate/source.scale*reliefLimit.utilization), maxUrgentMovesPerServer
 	} else if saturation := source.Saturation; saturation.ProcessorCount > 0 && saturation.PeakUtilization*saturation.ProcessorCount < idleCoreCount && !isDivisible(source.owned[0]) {
 		maxRate += source.owned[0].RequestRate
 	}
