@@ -1,7 +1,7 @@
 package metastore
 
 import (
-	"slices"
+	"crypto/sha256"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,8 +15,9 @@ const PartOverheadBytes, referenceOverheadBytes, pointerBytes = 1000, 350, 12
 // referencePool lets the parts of a mirror share equal file references. Most files of a
 // long history are in every snapshot. See journal/time-windows.md.
 type referencePool struct {
-	// variants has the distinct references to each file.
-	variants map[[2]uint64][]pooledReference
+	// references is keyed by the digest of the encoding. After splits, one file has thousands of distinct references.
+	references map[[sha256.Size]byte]pooledReference
+	buffer     []byte
 	// memoryBytes is that of the added parts.
 	memoryBytes int
 }
@@ -26,27 +27,26 @@ type pooledReference struct {
 	useCount  int
 }
 
-func getPoolKey(reference *pb.FileReference) [2]uint64 {
-	return [2]uint64{reference.File.GetIncarnation(), reference.File.GetNumber()}
+func (p *referencePool) computeKey(reference *pb.FileReference) (key [sha256.Size]byte, encodedBytes int) {
+	p.buffer, _ = proto.MarshalOptions{Deterministic: true}.MarshalAppend(p.buffer[:0], reference) // It was decoded, so it is valid.
+	return sha256.Sum256(p.buffer), len(p.buffer)
 }
 
 // addPart replaces the file references of part, which nothing else may use yet. It ignores the zero value.
 func (p *referencePool) addPart(part SnapshotPart) {
-	if p.variants == nil {
-		p.variants = map[[2]uint64][]pooledReference{}
+	if p.references == nil {
+		p.references = map[[sha256.Size]byte]pooledReference{}
 	}
 	files := part.GetManifest().GetFiles()
 	for index, reference := range files {
-		key := getPoolKey(reference)
-		variants := p.variants[key]
-		position := slices.IndexFunc(variants, func(variant pooledReference) bool { return proto.Equal(variant.reference, reference) })
-		if position < 0 {
-			position, variants = len(variants), append(variants, pooledReference{reference: reference})
-			p.variants[key] = variants
-			p.memoryBytes += referenceOverheadBytes + proto.Size(reference)
+		key, encodedBytes := p.computeKey(reference)
+		pooled, isFound := p.references[key]
+		if !isFound {
+			pooled.reference = reference
+			p.memoryBytes += referenceOverheadBytes + encodedBytes
 		}
-		variants[position].useCount++
-		files[index] = variants[position].reference
+		pooled.useCount++
+		p.references[key], files[index] = pooled, pooled.reference
 	}
 	p.memoryBytes += estimateUnsharedBytes(part)
 }
@@ -54,16 +54,14 @@ func (p *referencePool) addPart(part SnapshotPart) {
 // removePart undoes addPart.
 func (p *referencePool) removePart(part SnapshotPart) {
 	for _, reference := range part.GetManifest().GetFiles() {
-		key := getPoolKey(reference)
-		variants := p.variants[key]
-		position := slices.IndexFunc(variants, func(variant pooledReference) bool { return variant.reference == reference })
-		if variants[position].useCount--; variants[position].useCount > 0 {
+		key, encodedBytes := p.computeKey(reference)
+		pooled := p.references[key]
+		if pooled.useCount--; pooled.useCount > 0 {
+			p.references[key] = pooled
 			continue
 		}
-		p.memoryBytes -= referenceOverheadBytes + proto.Size(reference)
-		if p.variants[key] = slices.Delete(variants, position, position+1); len(variants) == 1 {
-			delete(p.variants, key)
-		}
+		delete(p.references, key)
+		p.memoryBytes -= referenceOverheadBytes + encodedBytes
 	}
 	p.memoryBytes -= estimateUnsharedBytes(part)
 }

@@ -67,5 +67,23 @@ func TestSnapshotsShareTheirFileReferences(t *testing.T) {
 		require.NoError(t, mirror.applyEvents([]Event{{Entry: event.Entry, Deleted: true}}, 1))
 	}
 	require.Zero(t, mirror.state.PartMemoryBytes)
-	require.Empty(t, mirror.references.variants)
+	require.Empty(t, mirror.references.references)
+}
+
+// After many splits a file has thousands of distinct references, so comparing them takes quadratic time.
+func TestPoolComparesNoOtherReferenceToTheSameFile(t *testing.T) {
+	var pool referencePool
+	var regionID byte
+	addSplitPart := func() {
+		regionID++
+		reference := &pb.FileReference{File: &pb.StoredFile{Number: 1, ReplicaServerIds: []uint64{1, 2, 3}}, StartKey: []byte{regionID}}
+		pool.addPart(SnapshotPart{SnapshotPart: &pb.SnapshotPart{Manifest: &pb.Manifest{Files: []*pb.FileReference{reference}}}})
+	}
+	addSplitPart()
+	// A comparison with an earlier reference would now find it equal to the new one.
+	for _, pooled := range pool.references {
+		pooled.reference.StartKey = []byte{2}
+	}
+	addSplitPart()
+	require.Len(t, pool.references, 2)
 }
