@@ -57,6 +57,7 @@ type Cache struct {
 	reserved atomic.Int64
 	// pinned is the part of reserved that came from Pin.
 	pinned atomic.Int64
+	shared sharedBlocks
 }
 
 // counterStripe has a processor cache line to itself.
@@ -71,7 +72,7 @@ func New(capacityBytes int64) *Cache {
 	for shardCount < maxShardCount && capacityBytes/int64(2*shardCount) >= minShardBytes {
 		shardCount *= 2
 	}
-	cache := &Cache{shards: make([]shard, shardCount), capacity: capacityBytes}
+	cache := &Cache{shards: make([]shard, shardCount), capacity: capacityBytes, shared: sharedBlocks{blocks: map[Key]sharedBlock{}}}
 	for index := range cache.shards {
 		cache.shards[index].initializeSlots(capacityBytes / int64(shardCount))
 	}

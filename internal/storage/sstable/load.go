@@ -194,27 +194,34 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 	if err != nil {
 		return nil, err
 	}
+	if file.filterBytes > r.size && len(file.filter) == 0 {
+		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
+	}
+	r.loadMutex.Lock()
+	defer r.loadMutex.Unlock()
+	if r.isLoaded.Load() {
+		return &r.metadata, nil
+	}
+	// The parts of a split, restored regions and their standbys all read the same files.
+	if held := r.cache.HoldBlock(r.getMetadataKey(), payload); &held[0] != &payload[0] {
+		*file = metadata{}
+		_ = file.decodePayload(held) // Its first holder has decoded it.
+	}
+	r.holdsMetadata.Store(true)
 	for index, tombstone := range file.rangeTombstones {
 		file.rangeTombstones[index] = tombstone.Intersect(r.bounds)
 	}
 	file.rangeTombstones = slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty)
 	file.isClipped = !r.bounds.Contains(file.FirstKey) || !r.bounds.Contains(file.LastKey)
-	if file.filterBytes > r.size && len(file.filter) == 0 {
-		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
-	}
 	file.version = binary.LittleEndian.Uint32(footer[handleBytes:])
 	file.hasRangeTombstones = len(file.rangeTombstones) > 0
-	r.loadMutex.Lock()
-	defer r.loadMutex.Unlock()
-	if !r.isLoaded.Load() {
-		r.metadata = *file
-		r.metadata.listPartitions()
-		r.isLoaded.Store(true)
-		r.reservedBytes.Store(int64(cap(payload)))
-		r.cache.Reserve(int64(cap(payload)))
-	}
+	r.metadata = *file
+	r.metadata.listPartitions()
+	r.isLoaded.Store(true)
 	return &r.metadata, nil
 }
+
+func (r *Reader) getMetadataKey() blockcache.Key { return r.getCacheKey(handle{offset: r.size}) }
 
 func validateFooter(footer []byte) error {
 	if len(footer) != footerBytes-trailerBytes || string(footer[handleBytes+4:]) != magic {

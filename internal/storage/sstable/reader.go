@@ -23,13 +23,15 @@ type Reader struct {
 	metadata metadata
 	cache    *blockcache.Cache
 	// incarnation and number identify the file, so readers of one file share blocks.
-	incarnation, number        uint64
-	bounds                     row.Range
-	file                       storedfile.Reader
-	size                       uint64
-	reservedBytes, pinnedBytes atomic.Int64
-	isForeign                  bool
-	loadMutex                  sync.Mutex
+	incarnation, number uint64
+	bounds              row.Range
+	file                storedfile.Reader
+	size                uint64
+	pinnedBytes         atomic.Int64
+	isForeign           bool
+	// holdsMetadata is set while the cache holds the metadata block for this reader.
+	holdsMetadata atomic.Bool
+	loadMutex     sync.Mutex
 }
 
 // Open returns a reader that owns file. It performs no I/O.
@@ -47,7 +49,9 @@ func (r *Reader) MarkForeign() { r.isForeign = true }
 
 // Close releases the file and its resident memory. No read may be in progress.
 func (r *Reader) Close() {
-	r.cache.Reserve(-r.reservedBytes.Swap(0))
+	if r.holdsMetadata.Swap(false) {
+		r.cache.ReleaseBlock(r.getMetadataKey())
+	}
 	r.cache.Unpin(r.pinnedBytes.Swap(0))
 	r.file.Close()
 }

@@ -96,6 +96,26 @@ func TestBoundsClipRowsAndRangeTombstones(t *testing.T) {
 	}
 }
 
+func TestReadersOfOneFileShareItsMetadata(t *testing.T) {
+	file, blocks := writeFile(t, 1000, 4096, nil), blockcache.New(1<<20)
+	var readers []*sstable.Reader
+	var reservedBytes []uint64
+	for index := range 3 {
+		reference := &pb.FileReference{File: &pb.StoredFile{Number: 1, SizeBytes: uint64(file.Len())}, StartKey: formatKey(2 * index), EndKey: formatKey(2*index + 2)}
+		readers = append(readers, sstable.Open(file, reference, blocks))
+		keys, err := scanKeys(newQuery(readers[index]), row.Range{}, false)
+		require.NoError(t, err)
+		require.Equal(t, []string{string(formatKey(2 * index))}, keys)
+		reservedBytes = append(reservedBytes, blocks.GetCounters().ReservedBytes)
+	}
+	require.Positive(t, reservedBytes[0])
+	for _, reader := range readers {
+		require.Equal(t, reservedBytes[0], blocks.GetCounters().ReservedBytes)
+		reader.Close()
+	}
+	require.Zero(t, blocks.GetCounters().ReservedBytes)
+}
+
 func TestUncachedScanReadsAhead(t *testing.T) {
 	file := writeFile(t, 50_000, 0, nil)
 	for _, reverse := range []bool{false, true} {
