@@ -47,11 +47,16 @@ type copySurvey struct {
 // surveyCopies asks each holder of files for which isAsked returns true about its copies. The
 // survey is valid despite the error, which is that of a holder that has not answered.
 func (c *serverCaller) surveyCopies(ctx context.Context, files []*pb.StoredFile, timeout time.Duration, isAsked func(*pb.Server) bool) (copySurvey, error) {
-	keysByHolder := map[uint64][]*pb.FileKey{}
+	type copyID struct {
+		file     fileID
+		serverID uint64
+	}
+	keysByHolder, isListed := map[uint64][]*pb.FileKey{}, map[copyID]bool{}
 	for _, file := range files {
-		key := filestore.NewCopyKey(file)
 		for _, serverID := range file.ReplicaServerIds {
-			keysByHolder[serverID] = append(keysByHolder[serverID], key)
+			if id := (copyID{getFileID(file), serverID}); !isListed[id] {
+				isListed[id], keysByHolder[serverID] = true, append(keysByHolder[serverID], filestore.NewCopyKey(file))
+			}
 		}
 	}
 	survey := copySurvey{map[uint64]*pb.Server{}, map[uint64]map[fileID]copyDefect{}}

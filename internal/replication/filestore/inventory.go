@@ -36,19 +36,21 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region, serve
 	previous := r.lastInventory.Load()
 	result := &inventory{regionIDs: map[uint64]bool{}, servers: map[uint64]*serverInventory{}}
 	expectedFiles, storedBytes := map[uint64][]*pb.FileKey{}, map[uint64]uint64{}
-	isExpected := map[*pb.StoredFile]bool{} // Snapshot parts share their files.
+	holderIDs := map[fileID][]uint64{} // The parts of a split or of a snapshot share their files.
 	for _, region := range regions {
 		manifest := region.GetManifest()
 		result.regionIDs[manifest.RegionId] = true
 		for _, reference := range manifest.ListAllFiles() {
-			if isExpected[reference.File] {
+			file := reference.File
+			knownIDs := holderIDs[getFileID(file)]
+			if isSameSet(knownIDs, file.ReplicaServerIds) {
 				continue
 			}
-			isExpected[reference.File] = true
-			key := NewCopyKey(reference.File)
-			for _, serverID := range reference.File.ReplicaServerIds {
+			key := NewCopyKey(file)
+			holderIDs[getFileID(file)] = joinServerIDs(knownIDs, file.ReplicaServerIds)
+			for _, serverID := range holderIDs[getFileID(file)][len(knownIDs):] {
 				expectedFiles[serverID] = append(expectedFiles[serverID], key)
-				storedBytes[serverID] += reference.File.SizeBytes
+				storedBytes[serverID] += file.SizeBytes
 			}
 		}
 	}

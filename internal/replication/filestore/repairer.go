@@ -115,7 +115,9 @@ func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Reg
 	p := &plan{region: region, manifest: manifest, minCopyCount: placement.ReplicaCount}
 	knownIDs, countCopies := manifest.ReplicaServerIds, r.newCopyCounter(known)
 	for _, reference := range manifest.ListAllFiles() {
-		knownIDs = joinServerIDs(knownIDs, reference.File.ReplicaServerIds)
+		if !isSameSet(knownIDs, reference.File.ReplicaServerIds) {
+			knownIDs = joinServerIDs(knownIDs, reference.File.ReplicaServerIds)
+		}
 		p.minCopyCount = min(p.minCopyCount, countCopies(reference.File))
 	}
 	request := placement.Request{OwnerID: ownerID, CurrentIDs: knownIDs, IsExcluded: isExcluded, Seed: placement.HashID(manifest.RegionId)}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -53,6 +54,20 @@ func TestGracePeriodGrowsWithTheStoredBytes(t *testing.T) {
 		c.killNode(2)
 		time.Sleep(gracePeriod + 2*busyInventoryInterval)
 		require.ElementsMatch(t, []uint64{1, 3, 4}, region.requireConverged())
+	})
+}
+
+func TestSharedFileCountsOnceForTheGracePeriod(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		file := c.addRegion(1, 2, 3).flushFile(graceBytesPerSecond, nil)
+		var part *testRegion
+		for range 2 * repairGracePeriod / time.Second {
+			part = c.addRegion(1, 2, 3)
+			part.addFile(proto.CloneOf(file)) // as after a split
+		}
+		c.killNode(2)
+		time.Sleep(repairGracePeriod + 2*busyInventoryInterval)
+		require.ElementsMatch(t, []uint64{1, 3, 4}, part.requireConverged())
 	})
 }
 
