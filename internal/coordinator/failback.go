@@ -19,9 +19,9 @@ const (
 	minFailbackDelay = 250 * time.Millisecond
 	maxFailbackDelay = flapWindow / 2
 	flapWindow       = 10 * time.Minute
-	// regionsPerFailbackStream adds streams for a server with many regions. A move takes tens
-	// of milliseconds, so a stream takes seconds.
-	regionsPerFailbackStream = 64
+	// regionsPerFailbackStream adds streams for a server with many regions, up to maxFailbackStreamCount.
+	// An owner with reads also paces its moves.
+	regionsPerFailbackStream, maxFailbackStreamCount = 64, 8
 )
 
 // listDisplacedRegions returns the regions that are to return to server, which may be down.
@@ -80,7 +80,7 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 	}
 	samples := map[uint64]*serverSample{}
 	var moves errgroup.Group
-	moves.SetLimit(max(moveStreamCount, len(regions)/regionsPerFailbackStream))
+	moves.SetLimit(min(max(moveStreamCount, len(regions)/regionsPerFailbackStream), maxFailbackStreamCount))
 	for _, region := range regions {
 		route := region.Route
 		if slices.ContainsFunc(region.Manifest.ReplicaServerIds, planner.IsUnreachable) {

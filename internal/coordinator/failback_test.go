@@ -77,6 +77,35 @@ func TestNothingMovesWhileARackIsExpectedBack(t *testing.T) {
 	})
 }
 
+func TestOwnersWithReadsPaceAReturn(t *testing.T) {
+	const regionCount, serverCount = 384, 4
+	runCluster(t, memcluster.Options{ServerCount: serverCount}, regionCount, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		expectedOwners := f.listOwners()
+		require.NoError(t, f.StopServer("server-2"))
+		ctx, cancel := context.WithCancel(t.Context())
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			for index := 0; clock.Sleep(ctx, 5*time.Millisecond); index++ {
+				_, _ = f.table.Get(ctx, formatKey(index*37%f.keyCount), nil)
+			}
+		})
+		time.Sleep(time.Second)
+		moveCount := &f.getLeaderCounters().MoveCount
+		f.StartServer("server-2")
+		for moveCount.Load() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		// The budget of each owner starts at 128 returns a second.
+		time.Sleep(100 * time.Millisecond)
+		require.LessOrEqual(t, int(moveCount.Load()), 15*(serverCount-1))
+		require.Less(t, f.waitForOwners(expectedOwners), 3*time.Second)
+		cancel()
+		reader.Wait()
+		f.requireRows()
+	})
+}
+
 func TestFlappingServerWaitsLongerEachTime(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()

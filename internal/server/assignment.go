@@ -49,7 +49,7 @@ func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot, sinceVersi
 	var regionIDs, announcedIDs []uint64
 	var announcedRegions []metastore.Region
 	for _, route := range routes {
-		owned := n.index.Load().byID[route.RegionId]
+		owned := n.regionsByID.Get(route.RegionId)
 		if _, isOpening := n.opening[route.RegionId]; isOpening || owned != nil && owned.route.Epoch >= route.Epoch {
 			continue
 		}
@@ -183,7 +183,7 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 	defer n.mutex.Unlock()
 	n.startTask(func() {
 		n.publishRegions() // The loop takes a region outside the index for a closed one.
-		for clock.Sleep(n.ctx, retryInterval) && n.index.Load().byID[owned.route.RegionId] == owned {
+		for clock.Sleep(n.ctx, retryInterval) && n.regionsByID.Get(owned.route.RegionId) == owned {
 			isFinal, err := n.server.logReader.IsFinal(n.ctx, owned.GetUndecidedLog())
 			if isFinal {
 				err = n.openRegion(stored, n.server.newRegionLoader(1))

@@ -32,7 +32,7 @@ func (s *Server) registerControlHandlers(port *rpc.Server) {
 func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, error) {
 	regions := make([]*ownedRegion, len(targets))
 	for index, target := range targets {
-		owned := n.index.Load().byID[target.GetRegionId()]
+		owned := n.regionsByID.Get(target.GetRegionId())
 		if owned == nil || owned.route.Epoch != target.Epoch || owned.isRetired.Load() {
 			return nil, rpc.Errorf(rpc.CodeWrongServer, "region %d is not open here at epoch %d",
 				target.GetRegionId(), target.GetEpoch())

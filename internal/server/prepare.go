@@ -81,7 +81,7 @@ func (n *incarnation) startPreparation(prepared *preparedRegion, loader regionLo
 	// The assignment may have overtaken the request, and consumed the standby.
 	regionID := prepared.announcedRoute.RegionId
 	_, isOpening := n.opening[regionID]
-	if !isOpening && n.index.Load().byID[regionID] == nil && n.prepared[regionID] == nil && n.ctx.Err() == nil {
+	if !isOpening && n.regionsByID.Get(regionID) == nil && n.prepared[regionID] == nil && n.ctx.Err() == nil {
 		n.prepared[regionID], prepared.loaded = prepared, make(chan struct{})
 		n.tasks.Go(func() { n.retainPreparedRegion(prepared, loader) })
 	}

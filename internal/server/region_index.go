@@ -37,29 +37,20 @@ type ownedRegion struct {
 	feed standbyFeed
 }
 
-// regionIndex is an immutable set of regions that do not overlap.
+// regionIndex is an immutable set of regions that do not overlap. A change copies its
+// slices, and reads no region but those at its own keys.
 type regionIndex struct {
 	sorted []*ownedRegion // by table id, then start key
-	byID   map[uint64]*ownedRegion
-	// bounds[i] belongs to sorted[i]. Its keys share one allocation, so that a
-	// search touches few cache lines.
+	// bounds[i] belongs to sorted[i]. All its keys are in keys, so that a search touches
+	// few cache lines, and the collector scans neither.
 	bounds []regionBounds
+	keys   []byte
 }
 
+// regionBounds locates a start key at keys[start:middle], and an end key at keys[middle:end].
 type regionBounds struct {
-	tableID          uint64
-	startKey, endKey []byte
-}
-
-// newRegionIndex reads every region, so its callers apply many changes at once.
-func newRegionIndex(sorted []*ownedRegion) *regionIndex {
-	x := &regionIndex{sorted: sorted, byID: make(map[uint64]*ownedRegion, len(sorted)), bounds: make([]regionBounds, len(sorted))}
-	for index, owned := range sorted {
-		route := owned.route
-		x.byID[route.RegionId], x.bounds[index] = owned, regionBounds{route.TableId, route.StartKey, route.EndKey}
-	}
-	packKeys(x.bounds)
-	return x
+	tableID            uint64
+	start, middle, end int
 }
 
 // addRegions returns an index with added, which do not overlap each other, and the regions that
@@ -68,30 +59,49 @@ func (x *regionIndex) addRegions(added []*ownedRegion) (_ *regionIndex, replaced
 	slices.SortFunc(added, func(a, b *ownedRegion) int {
 		return cmp.Or(cmp.Compare(a.route.TableId, b.route.TableId), bytes.Compare(a.route.StartKey, b.route.StartKey))
 	})
-	sorted, cursor := make([]*ownedRegion, 0, len(x.sorted)+len(added)), 0
+	keyBytes, regionCount, cursor := len(x.keys), len(x.sorted)+len(added), 0
 	for _, owned := range added {
-		start := max(cursor, x.findFirstCandidate(&clientrpc.Target{TableID: owned.route.TableId, Key: owned.route.StartKey}))
-		sorted = append(append(sorted, x.sorted[cursor:start]...), owned)
-		for cursor = start; cursor < len(x.sorted) && haveCommonKeys(x.sorted[cursor].route, owned.route); cursor++ {
+		keyBytes += len(owned.route.StartKey) + len(owned.route.EndKey)
+	}
+	next := &regionIndex{make([]*ownedRegion, 0, regionCount), make([]regionBounds, 0, regionCount), make([]byte, 0, keyBytes)}
+	keepRegions := func(end int) {
+		for ; cursor < end; cursor++ {
+			next.appendRegion(x.sorted[cursor], x.bounds[cursor].tableID, x.getKeys(cursor))
+		}
+	}
+	for _, owned := range added {
+		keepRegions(x.findPosition(owned))
+		next.appendRegion(owned, owned.route.TableId, getRange(owned.route))
+		for ; cursor < len(x.sorted) && haveCommonKeys(x.sorted[cursor].route, owned.route); cursor++ {
 			replaced = append(replaced, x.sorted[cursor])
 		}
 	}
-	return newRegionIndex(append(sorted, x.sorted[cursor:]...)), replaced
+	keepRegions(len(x.sorted))
+	return next, replaced
 }
 
-func packKeys(bounds []regionBounds) {
-	keyBytes := 0
-	for _, current := range bounds {
-		keyBytes += len(current.startKey) + len(current.endKey)
+// removeRegion returns x if it lacks owned. The keys stay until the next addRegions.
+func (x *regionIndex) removeRegion(owned *ownedRegion) *regionIndex {
+	index := x.findPosition(owned)
+	if index == len(x.sorted) || x.sorted[index] != owned {
+		return x
 	}
-	keys := make([]byte, 0, keyBytes)
-	packKey := func(key []byte) []byte {
-		keys = append(keys, key...)
-		return keys[len(keys)-len(key):]
-	}
-	for index, current := range bounds {
-		bounds[index] = regionBounds{current.tableID, packKey(current.startKey), packKey(current.endKey)}
-	}
+	return &regionIndex{slices.Concat(x.sorted[:index], x.sorted[index+1:]), slices.Concat(x.bounds[:index], x.bounds[index+1:]), x.keys}
+}
+
+func (x *regionIndex) appendRegion(owned *ownedRegion, tableID uint64, keys row.Range) {
+	start := len(x.keys)
+	x.sorted, x.keys = append(x.sorted, owned), append(append(x.keys, keys.Start...), keys.End...)
+	x.bounds = append(x.bounds, regionBounds{tableID, start, start + len(keys.Start), len(x.keys)})
+}
+
+func (x *regionIndex) getKeys(index int) row.Range {
+	bounds := &x.bounds[index]
+	return row.Range{Start: x.keys[bounds.start:bounds.middle], End: x.keys[bounds.middle:bounds.end]}
+}
+
+func (x *regionIndex) findPosition(owned *ownedRegion) int {
+	return x.findFirstCandidate(&clientrpc.Target{TableID: owned.route.TableId, Key: owned.route.StartKey})
 }
 
 // findFirstCandidate returns the index of the first region that does not end before target.
@@ -101,34 +111,34 @@ func (x *regionIndex) findFirstCandidate(target *clientrpc.Target) int {
 		if bounds.tableID != target.TableID {
 			return bounds.tableID > target.TableID
 		}
-		return !bounds.endsBefore(target)
+		return !isBeforeTarget(x.keys[bounds.middle:bounds.end], target)
 	})
 }
 
 // findRegion returns the region that holds target, or nil.
 func (x *regionIndex) findRegion(target *clientrpc.Target) *ownedRegion {
 	index := x.findFirstCandidate(target)
-	if index == len(x.sorted) || x.bounds[index].tableID != target.TableID || x.bounds[index].startsAfter(target) {
+	if index == len(x.sorted) || x.bounds[index].tableID != target.TableID || isAfterTarget(x.getKeys(index).Start, target) {
 		return nil
 	}
 	return x.sorted[index]
 }
 
-func (b *regionBounds) endsBefore(target *clientrpc.Target) bool {
-	if len(b.endKey) == 0 {
+func isBeforeTarget(endKey []byte, target *clientrpc.Target) bool {
+	if len(endKey) == 0 {
 		return false
 	}
 	if target.Before {
-		return len(target.Key) == 0 || bytes.Compare(b.endKey, target.Key) < 0
+		return len(target.Key) == 0 || bytes.Compare(endKey, target.Key) < 0
 	}
-	return bytes.Compare(b.endKey, target.Key) <= 0
+	return bytes.Compare(endKey, target.Key) <= 0
 }
 
-func (b *regionBounds) startsAfter(target *clientrpc.Target) bool {
+func isAfterTarget(startKey []byte, target *clientrpc.Target) bool {
 	if target.Before {
-		return len(target.Key) > 0 && bytes.Compare(b.startKey, target.Key) >= 0
+		return len(target.Key) > 0 && bytes.Compare(startKey, target.Key) >= 0
 	}
-	return bytes.Compare(b.startKey, target.Key) > 0
+	return bytes.Compare(startKey, target.Key) > 0
 }
 
 // enqueueRegion leaves an opened region to publishRegions, which the caller must also call once
@@ -154,9 +164,12 @@ func (n *incarnation) publishRegions() {
 		index, closed = n.index.Load().addRegions(added)
 		defer n.applyTables(added)
 		n.index.Store(index)
+		for _, owned := range added {
+			n.regionsByID.Set(owned.route.RegionId, owned)
+		}
 	}
 	for _, owned := range closed {
-		owned.Close()
+		n.closeRegion(owned)
 	}
 	for _, owned := range added {
 		delete(n.opening, owned.route.RegionId)
@@ -179,15 +192,19 @@ func (n *incarnation) removeRegions(removed ...*ownedRegion) {
 	defer n.server.changed.NotifyAll()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	isRemoved := map[*ownedRegion]bool{}
 	for _, owned := range removed {
-		isRemoved[owned] = true
-	}
-	n.index.Store(newRegionIndex(slices.DeleteFunc(slices.Clone(n.index.Load().sorted), func(owned *ownedRegion) bool { return isRemoved[owned] })))
-	for _, owned := range removed {
+		n.index.Store(n.index.Load().removeRegion(owned))
 		owned.isRetired.Store(true)
-		owned.Close()
+		n.closeRegion(owned)
 	}
+}
+
+// closeRegion requires n.mutex, and that the index lacks owned.
+func (n *incarnation) closeRegion(owned *ownedRegion) {
+	if n.regionsByID.Get(owned.route.RegionId) == owned {
+		n.regionsByID.Delete(owned.route.RegionId)
+	}
+	owned.Close()
 }
 
 // closeRegions discards every region of an incarnation that has ended.
@@ -197,6 +214,6 @@ func (n *incarnation) closeRegions() {
 	defer n.mutex.Unlock()
 	for _, owned := range n.index.Swap(&regionIndex{}).sorted {
 		owned.isRetired.Store(true)
-		owned.Close()
+		n.closeRegion(owned)
 	}
 }

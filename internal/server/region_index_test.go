@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,7 @@ func TestAddedRegionsReplaceThoseThatTheyOverlap(t *testing.T) {
 		}
 		return listed
 	}
-	original := newRegionIndex([]*ownedRegion{
+	original, _ := new(regionIndex).addRegions([]*ownedRegion{
 		newRegion(1, 1, "", "c"), newRegion(2, 1, "c", "g"), newRegion(3, 1, "m", "p"), newRegion(4, 1, "p", ""), newRegion(5, 3, "", ""),
 	})
 	// Region 2 is split, and 3 and 4 are merged.
@@ -30,8 +31,29 @@ func TestAddedRegionsReplaceThoseThatTheyOverlap(t *testing.T) {
 	})
 	require.Equal(t, listRegions(2, 3, 4), replaced)
 	require.Equal(t, listRegions(1, 9, 7, 10, 8, 6, 5), index.sorted)
-	require.Len(t, index.byID, 7)
 	require.Same(t, regions[7], index.findRegion(&clientrpc.Target{TableID: 1, Key: []byte("f")}))
 	require.Nil(t, index.findRegion(&clientrpc.Target{TableID: 1, Key: []byte("g")}))
 	require.Equal(t, listRegions(1, 2, 3, 4, 5), original.sorted)
+
+	require.Same(t, index, index.removeRegion(regions[2]))
+	smaller := index.removeRegion(regions[7]).removeRegion(regions[5])
+	require.Equal(t, listRegions(1, 9, 10, 8, 6), smaller.sorted)
+	require.Nil(t, smaller.findRegion(&clientrpc.Target{TableID: 1, Key: []byte("f")}))
+	require.Same(t, regions[10], smaller.findRegion(&clientrpc.Target{TableID: 1, Key: []byte("h")}))
+	require.Same(t, regions[7], index.findRegion(&clientrpc.Target{TableID: 1, Key: []byte("f")}))
+}
+
+// A move holds the incarnation's mutex for this change, so it must not visit thousands of regions.
+func TestIndexChangeReadsNoOtherRegion(t *testing.T) {
+	var regions []*ownedRegion
+	for tableID := range uint64(100) {
+		regions = append(regions, &ownedRegion{route: &pb.Route{TableId: tableID}})
+	}
+	index, _ := new(regionIndex).addRegions(regions)
+	for _, owned := range slices.Concat(regions[:50], regions[52:]) {
+		owned.route = nil
+	}
+	index, replaced := index.removeRegion(regions[50]).addRegions(regions[50:51])
+	require.Empty(t, replaced)
+	require.Equal(t, regions, index.sorted)
 }

@@ -26,7 +26,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 			regions = nil
 			isComplete := true
 			for _, target := range request.Regions {
-				owned := s.current.Load().index.Load().byID[target.RegionId]
+				owned := s.current.Load().regionsByID.Get(target.RegionId)
 				if owned != nil {
 					regions = append(regions, owned)
 				}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -193,7 +194,8 @@ func (f *standbyFeeder) runFlushes() {
 		// A pass can take seconds, so each region is assessed just before its flush.
 		for _, owned := range n.index.Load().sorted {
 			if feed := f.reconcileFeed(owned); feed.isFlushDue() && n.log.GetHealth().IsWritable {
-				if owned.Flush(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) {
+				if owned.Flush(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) ||
+					n.server.background.AcquireBytes(n.ctx, background.ClassMove, regionStepBytes) != nil {
 					return
 				}
 			}

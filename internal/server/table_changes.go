@@ -37,7 +37,7 @@ func (n *incarnation) applyTable(owned *ownedRegion, table *pb.Table) {
 		}
 		owned.isChangingSchema.Store(false)
 		n.server.changed.NotifyAll()
-		if n.index.Load().byID[owned.route.RegionId] == owned {
+		if n.regionsByID.Get(owned.route.RegionId) == owned {
 			n.applyTables([]*ownedRegion{owned})
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
@@ -27,6 +28,9 @@ const (
 	warmTimeout = 2 * time.Second
 	// quiesceTimeout bounds the time for which a transition refuses writes.
 	quiesceTimeout = 10 * time.Second
+	// regionStepBytes is what the background budget charges for the fixed cost of a region's return,
+	// or of the flush for its standby: three new files and a commit. See journal/preferred-owners.md.
+	regionStepBytes = 512 << 10
 )
 
 // moveRegion moves a region: it copies the files and warms the target while
@@ -37,6 +41,9 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "move to server %d: it is not live", request.TargetServerId)
 	}
 	if err := s.checkLinkToTarget(target); err != nil {
+		return nil, err
+	}
+	if err := s.paceReturn(ctx, request); err != nil {
 		return nil, err
 	}
 	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) error {
@@ -52,6 +59,16 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 		}
 		return owned.transferOwnership(ctx, target, target.Id)
 	})
+}
+
+// paceReturn waits for the background budget if the move is to the region's preferred owner.
+// Other moves relieve this server, so its delayed reads must not slow them.
+func (s *Server) paceReturn(ctx context.Context, request *pb.MoveRegionRequest) error {
+	owned := s.current.Load().regionsByID.Get(request.Region.GetRegionId())
+	if owned == nil || request.TargetServerId == s.serverID || request.TargetServerId != placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds) {
+		return nil
+	}
+	return s.background.AcquireBytes(ctx, background.ClassMove, regionStepBytes)
 }
 
 // transferOwnership gives a region in transition to target, which holds its files.
@@ -243,7 +260,7 @@ func quiesceRegions(ctx context.Context, regions []*ownedRegion) ([]*pb.Manifest
 func (n *incarnation) resumeRegions(regions []*ownedRegion) {
 	n.mutex.Lock()
 	for _, owned := range regions {
-		if n.index.Load().byID[owned.route.RegionId] == owned {
+		if n.regionsByID.Get(owned.route.RegionId) == owned {
 			owned.isRetired.Store(false)
 			owned.Resume()
 		}
