@@ -64,6 +64,6 @@ func TestCacheGivesUpMemoryForOversizedRequests(t *testing.T) {
 		h.putRows(0, 1, strings.Repeat("v", 4*classBytes))
 		h.flushRegion()
 		h.advanceTime(3 * time.Minute)
-		require.Less(h.t, h.Engine.GetCounters().Cache.ReservedBytes, uint64(1<<10), "only the metadata of the file remains")
+		require.Less(h.t, h.Engine.GetCounters().Cache.ReservedBytes, uint64(2<<10), "only the open file and its metadata remain")
 	})
 }

@@ -49,6 +49,8 @@ type memoryLedger struct {
 	retired atomic.Int64
 	// overdrafts is a recent peak of what very large requests hold beyond Config.Budget. It has no share.
 	overdrafts atomic.Int64
+	// openFiles counts openFileBytes for each file of a region or a standby. It has no share.
+	openFiles atomic.Int64
 	// replays is a recent result of Config.GetReplayBytes. It has no share, because those records become memtables.
 	replays atomic.Int64
 
@@ -61,7 +63,7 @@ type memoryLedger struct {
 func (l *memoryLedger) updateCache(cache *blockcache.Cache) {
 	l.cacheMutex.Lock()
 	defer l.cacheMutex.Unlock()
-	usedBytes := l.sumResidentBytes() + l.jobs.Load() + l.ingestions.Load() + l.overdrafts.Load() + l.replays.Load()
+	usedBytes := l.sumResidentBytes() + l.jobs.Load() + l.ingestions.Load() + l.overdrafts.Load() + l.replays.Load() + l.openFiles.Load()
 	cache.Reserve(usedBytes - l.reservedBytes)
 	l.reservedBytes = usedBytes
 }

@@ -40,18 +40,22 @@ type sourceSet struct {
 // headFileCount and one description of the others.
 const minTailedFileCount, headFileCount = 12, 3
 
+// openFileBytes is the heap of a file, its reader and its reference, without blocks. See journal/time-windows.md.
+const openFileBytes = 1500
+
 // file is an open sorted file. Each sourceSet that lists it holds a reference.
 type file struct {
 	referenceCount atomic.Int64
 	reference      *pb.FileReference
 	stored         storedfile.Reader
 	reader         *sstable.Reader
-	preloader      *preloader
+	engine         *Engine
 }
 
 func (e *Engine) openFile(reference *pb.FileReference) *file {
 	stored := e.config.Files.OpenFile(reference.File)
-	opened := &file{reference: reference, stored: stored, reader: sstable.Open(stored, reference, e.cache), preloader: e.preloader}
+	opened := &file{reference: reference, stored: stored, reader: sstable.Open(stored, reference, e.cache), engine: e}
+	e.memory.openFiles.Add(openFileBytes)
 	opened.referenceCount.Store(1)
 	e.preloader.addFile(opened)
 	return opened
@@ -60,7 +64,8 @@ func (e *Engine) openFile(reference *pb.FileReference) *file {
 func (f *file) releaseReference() {
 	remainingCount := f.referenceCount.Add(-1)
 	if remainingCount == 0 {
-		f.preloader.removeFile(f)
+		f.engine.preloader.removeFile(f)
+		f.engine.memory.openFiles.Add(-openFileBytes)
 		f.reader.Close()
 	}
 }

@@ -1,10 +1,12 @@
 package region_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -28,6 +30,25 @@ func TestStandbyLoadsTheIndexOfALargeFileOnlyAfterItsPromotion(t *testing.T) {
 		readCount := h.Files.GetReadCount()
 		require.Equal(h.t, "v", h.getValues(formatKey(rowCount-1)))
 		require.Equal(h.t, readCount+1, h.Files.GetReadCount())
+	})
+}
+
+func TestCacheGivesUpTheMemoryOfOpenFiles(t *testing.T) {
+	const fileCount, minFileBytes = 200, 1000
+	runWithDefaultRegion(t, func(h *harness) {
+		h.putRows(0, 1, "value")
+		h.flushRegion()
+		manifest := proto.CloneOf(h.region.GetManifest())
+		manifest.Logs, manifest.Files = nil, slices.Repeat(manifest.Files, fileCount)
+		h.advanceTime(time.Second)
+		initialBytes := h.Engine.GetCounters().Cache.ReservedBytes
+		opened, err := h.Engine.Open(h.t.Context(), &pb.Route{RegionId: 99}, manifest, nil)
+		require.NoError(h.t, err)
+		h.advanceTime(time.Second)
+		require.Greater(h.t, h.Engine.GetCounters().Cache.ReservedBytes, initialBytes+fileCount*minFileBytes)
+		opened.Close()
+		h.advanceTime(time.Second)
+		require.LessOrEqual(h.t, h.Engine.GetCounters().Cache.ReservedBytes, initialBytes)
 	})
 }
 
