@@ -78,11 +78,10 @@ func TestNothingMovesWhileARackIsExpectedBack(t *testing.T) {
 }
 
 func TestOwnersWithReadsPaceAReturn(t *testing.T) {
-	const regionCount, serverCount = 384, 4
+	const regionCount, serverCount = 768, 4
 	runCluster(t, memcluster.Options{ServerCount: serverCount}, regionCount, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
 		expectedOwners := f.listOwners()
-		require.NoError(t, f.StopServer("server-2"))
 		ctx, cancel := context.WithCancel(t.Context())
 		var reader sync.WaitGroup
 		reader.Go(func() {
@@ -90,15 +89,16 @@ func TestOwnersWithReadsPaceAReturn(t *testing.T) {
 				_, _ = f.table.Get(ctx, formatKey(index*37%f.keyCount), nil)
 			}
 		})
-		time.Sleep(time.Second)
+		require.NoError(t, f.StopServer("server-2"))
+		time.Sleep(2 * time.Second)
 		moveCount := &f.getLeaderCounters().MoveCount
 		f.StartServer("server-2")
 		for moveCount.Load() == 0 {
 			time.Sleep(time.Millisecond)
 		}
-		// The budget of each owner starts at 128 returns a second.
+		// The budget of each owner starts at 256 steps a second.
 		time.Sleep(100 * time.Millisecond)
-		require.LessOrEqual(t, int(moveCount.Load()), 15*(serverCount-1))
+		require.LessOrEqual(t, int(moveCount.Load()), 28*(serverCount-1))
 		require.Less(t, f.waitForOwners(expectedOwners), 3*time.Second)
 		cancel()
 		reader.Wait()
@@ -123,6 +123,11 @@ func TestFlappingServerWaitsLongerEachTime(t *testing.T) {
 		require.Less(t, delays[0], 4*time.Second, "%v", delays)
 		require.Greater(t, delays[6], 16*time.Second, "%v", delays)
 		require.Greater(t, delays[7], 32*time.Second, "%v", delays)
+		f.Fabric.Isolate("server-2")
+		time.Sleep(10 * time.Second)
+		f.Fabric.Heal()
+		time.Sleep(30 * time.Second)
+		require.ErrorContains(t, f.client.CheckStop(t.Context(), "server-1"), " regions have yet to return to server-2")
 		time.Sleep(11 * time.Minute)
 		require.Less(t, interruptServer(), 4*time.Second)
 		f.requireRows()

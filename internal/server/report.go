@@ -14,15 +14,15 @@ import (
 )
 
 func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, noderpc.ReportWaitDuration)
+	waitCtx, cancel := context.WithTimeout(ctx, noderpc.ReportWaitDuration)
 	defer cancel()
-	if _, err := s.catalog.WaitForVersion(ctx, request.MinCatalogVersion); err != nil {
+	if _, err := s.catalog.WaitForVersion(waitCtx, request.MinCatalogVersion); err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "wait for catalog version %d: %w", request.MinCatalogVersion, err)
 	}
 	regions := s.current.Load().index.Load().sorted
 	if len(request.Regions) > 0 {
 		// After the timeout, the report lists the regions that are open.
-		_ = s.changed.WaitUntil(ctx, func() bool {
+		_ = s.changed.WaitUntil(waitCtx, func() bool {
 			regions = nil
 			isComplete := true
 			for _, target := range request.Regions {
@@ -61,6 +61,9 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 		report.CompactionDebtBytes, report.Saturation = s.engine.GetCounters().CompactionDebtBytes, s.getSaturationReport()
 	}
 	for _, owned := range regions {
+		if err := ctx.Err(); err != nil { // Abandoned reports would delay the next ones.
+			return nil, err
+		}
 		regionReport := owned.GetReport()
 		regionReport.UnderReplicatedFileCount = n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
 		report.Regions = append(report.Regions, regionReport)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -22,6 +21,8 @@ const (
 	// feedKeepalive is the interval of updates while the log and the manifests stand still.
 	feedKeepalive = region.StandbyLifetime / 4
 	feedTimeout   = 2 * time.Second
+	// maxOpenedFileCount bounds the files of the new standbys in one call, which must open within feedTimeout.
+	maxOpenedFileCount = 8192
 	// feedFlushDelay keeps the flush for a new feed away from the requests that have
 	// waited for a takeover.
 	feedFlushDelay = 400 * time.Millisecond
@@ -157,8 +158,9 @@ func (f *standbyFeeder) sendUpdates(ctx context.Context, successorID uint64, fee
 	isDue := next.logPosition != previous.logPosition || time.Since(previous.callTime) >= feedKeepalive
 	request := &pb.UpdateStandbysRequest{}
 	var updatedFeeds []*region.Feed
+	var limit openingLimit
 	for _, feed := range feeds {
-		if update := feed.BuildUpdate(next.logPosition); update != nil {
+		if update := feed.BuildUpdate(next.logPosition); update != nil && limit.admitUpdate(update) {
 			request.Updates, updatedFeeds = append(request.Updates, update), append(updatedFeeds, feed)
 			isDue = isDue || update.Manifest != nil || len(update.HotKeys) > 0
 		}
@@ -183,6 +185,19 @@ func (f *standbyFeeder) sendUpdates(ctx context.Context, successorID uint64, fee
 	return next
 }
 
+// openingLimit applies maxOpenedFileCount to one call.
+type openingLimit struct{ fileCount int }
+
+// admitUpdate reports whether the call can take update. A refused one is built again for the next call.
+func (l *openingLimit) admitUpdate(update *pb.StandbyUpdate) bool {
+	if update.Route == nil {
+		return true
+	}
+	isAdmitted := l.fileCount < maxOpenedFileCount
+	l.fileCount += len(update.Manifest.GetFiles())
+	return isAdmitted
+}
+
 // runFlushes flushes the regions whose feed needs it, one at a time.
 func (f *standbyFeeder) runFlushes() {
 	for n := f.owner; ; {
@@ -194,8 +209,7 @@ func (f *standbyFeeder) runFlushes() {
 		// A pass can take seconds, so each region is assessed just before its flush.
 		for _, owned := range n.index.Load().sorted {
 			if feed := f.reconcileFeed(owned); feed.isFlushDue() && n.log.GetHealth().IsWritable {
-				if owned.Flush(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) ||
-					n.server.background.AcquireBytes(n.ctx, background.ClassMove, regionStepBytes) != nil {
+				if owned.Flush(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) || n.server.background.AcquireStep(n.ctx) != nil {
 					return
 				}
 			}

@@ -16,6 +16,9 @@ func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysR
 	}
 	response := &pb.UpdateStandbysResponse{}
 	for _, update := range request.Updates {
+		if err := ctx.Err(); err != nil { // The owner sends the updates again.
+			return nil, err
+		}
 		if err := s.standbys.ApplyUpdate(ctx, update); err != nil {
 			s.logger.Debug("reject a feed", "region", update.RegionId, "error", err)
 			response.RejectedRegionIds = append(response.RejectedRegionIds, update.RegionId)

@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
@@ -28,9 +27,6 @@ const (
 	warmTimeout = 2 * time.Second
 	// quiesceTimeout bounds the time for which a transition refuses writes.
 	quiesceTimeout = 10 * time.Second
-	// regionStepBytes is what the background budget charges for the fixed cost of a region's return,
-	// or of the flush for its standby: three new files and a commit. See journal/preferred-owners.md.
-	regionStepBytes = 512 << 10
 )
 
 // moveRegion moves a region: it copies the files and warms the target while
@@ -68,7 +64,7 @@ func (s *Server) paceReturn(ctx context.Context, request *pb.MoveRegionRequest) 
 	if owned == nil || request.TargetServerId == s.serverID || request.TargetServerId != placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds) {
 		return nil
 	}
-	return s.background.AcquireBytes(ctx, background.ClassMove, regionStepBytes)
+	return s.background.AcquireStep(ctx)
 }
 
 // transferOwnership gives a region in transition to target, which holds its files.

@@ -16,6 +16,8 @@ import (
 type inventory struct {
 	regionIDs map[uint64]bool
 	servers   map[uint64]*serverInventory
+	// hasMissingCopy is set if any server has an entry in isMissing.
+	hasMissingCopy bool
 }
 
 type serverInventory struct {
@@ -86,6 +88,9 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region, serve
 		})
 	}
 	calls.Wait()
+	for _, reported := range result.servers {
+		result.hasMissingCopy = result.hasMissingCopy || len(reported.isMissing) > 0
+	}
 	r.lastInventory.Store(result)
 	return result
 }
@@ -96,6 +101,9 @@ func (known *inventory) isUnavailable(serverID uint64) bool {
 }
 
 func (known *inventory) isMissing(serverID uint64, file *pb.StoredFile) bool {
+	if !known.hasMissingCopy {
+		return false
+	}
 	server := known.servers[serverID]
 	return server != nil && server.isMissing[getFileID(file)]
 }

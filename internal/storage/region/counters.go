@@ -100,20 +100,37 @@ func (e *Engine) GetCounters() Counters {
 // GetReport describes the region to the balancer. The caller knows about
 // replicas and sets UnderReplicatedFileCount.
 func (r *Region) GetReport() *pb.RegionReport {
-	otherWindowBytes := r.engine.config.Policy.SumOtherWindowBytes(r.GetManifest())
+	sizes := r.getFileSizes()
 	keyDistribution := r.keySample.describeKeys()
 	buffers, hasUnreadableFile := r.getBufferState(), r.findNewestDamage(r.GetManifest(), storedfile.DamageUnreadable) >= 0
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return &pb.RegionReport{
 		RegionId: r.id, Epoch: r.epoch, SchemaVersion: r.manifest.Schema.Version,
-		FileCount: uint64(len(r.manifest.Files)), FileBytes: compaction.SumReferencedBytes(r.manifest.Files),
+		FileCount: uint64(len(sizes.manifest.Files)), FileBytes: sizes.totalBytes, MarkedBytes: sizes.markedBytes,
 		MemtableBytes: uint64(buffers.activeBytes + buffers.frozenBytes),
 		ReadCount:     r.counters.readCount.Load(), WriteCount: r.counters.writeCount.Load(),
 		ScannedRowCount: r.counters.scannedRowCount.Load(), HasUnreadableFile: hasUnreadableFile, Compaction: r.compactor.progress.Load().getReport(),
-		OtherWindowBytes: otherWindowBytes, ScanMicroseconds: r.counters.scanMicroseconds.Load(), KeyDistribution: keyDistribution,
-		MarkedBytes: compaction.SumReferencedBytes(r.manifest.Files[:compaction.SelectMarkedFiles(r.manifest).End]),
+		OtherWindowBytes: sizes.otherWindowBytes, ScanMicroseconds: r.counters.scanMicroseconds.Load(), KeyDistribution: keyDistribution,
 	}
+}
+
+// fileSizes saves each report the passes over the files of an unchanged manifest.
+type fileSizes struct {
+	manifest                                  *pb.Manifest
+	totalBytes, otherWindowBytes, markedBytes uint64
+}
+
+func (r *Region) getFileSizes() *fileSizes {
+	sizes, manifest := r.reportedSizes.Load(), r.GetManifest()
+	if sizes == nil || sizes.manifest != manifest {
+		sizes = &fileSizes{
+			manifest, compaction.SumReferencedBytes(manifest.Files), r.engine.config.Policy.SumOtherWindowBytes(manifest),
+			compaction.SumReferencedBytes(manifest.Files[:compaction.SelectMarkedFiles(manifest).End]),
+		}
+		r.reportedSizes.Store(sizes)
+	}
+	return sizes
 }
 
 // countScan takes a zero startTime for a scan that may not block, which is too short to measure.

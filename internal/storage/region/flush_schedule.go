@@ -87,7 +87,12 @@ func (s *scheduler) startFlushes() {
 			s.flushes.runningBytes[r] = cmp.Or(state.frozenBytes, state.activeBytes)
 			// Writes would be refused if a flush that frees memory waited for reads.
 			isPaced := engine.memory.memtables.Load() < engine.memory.getShareBytes((flushPercent+refusalPercent)/2)
-			s.startJob(r, flushJob, func() error { return r.flushMemtables(engine.lifetime, isPaced) })
+			s.startJob(r, flushJob, func() error {
+				if isPaced && state.hasInheritedLogs {
+					_ = engine.config.Background.AcquireStep(r.lifetime) // The flush of a closed region fails.
+				}
+				return r.flushMemtables(engine.lifetime, isPaced)
+			})
 		}
 	}
 }

@@ -51,10 +51,11 @@ type Region struct {
 
 	hotMemory hotMemory
 	readState
-	expiry    expiryAdvancer
-	counters  regionCounters
-	keySample keySample
-	writeLoad writeLoad
+	expiry        expiryAdvancer
+	counters      regionCounters
+	reportedSizes atomic.Pointer[fileSizes]
+	keySample     keySample
+	writeLoad     writeLoad
 
 	// These locks are acquired in this order, and compactor.lock after the first.
 	pauseLock, measurementLock, flushLock, commitLock cancelableLock
