@@ -1,6 +1,6 @@
 # H33: without coordinators, one lag made a later crash stop the other servers
 
-Status: open. The reported case is fixed. `TestLagAtTheStartOfACoordinatorOutageCostsNoSegment` shows the limit below, and is expected to fail. No fix of it was tried.
+Status: fixed.
 
 **Found by** an independent model tester, leases.
 
@@ -10,6 +10,8 @@ Status: open. The reported case is fixed. `TestLagAtTheStartOfACoordinatorOutage
 
 **Fix.** Without coordinator contact, a commit drops no segment whose processes are live. If no spare is free of suspects, the sender takes the stored segment whose suspicion is oldest.
 
-**Test.** `TestLagWithoutCoordinatorsCostsNoSegment`.
+Contact counts as lost only after 1.5 s, so a commit that began sooner still dropped them. Now a commit that keeps the suspect's segments comes first, and the one that drops them follows only its success. That costs one more commit for each suspicion.
 
-**Limit.** Contact counts as lost after 1.5 s. A commit that begins sooner can still drop segments, and may yet succeed, so they stay unusable.
+**Tests.** `TestLagWithoutCoordinatorsCostsNoSegment`, `TestLagAtTheStartOfACoordinatorOutageCostsNoSegment`.
+
+**Limit.** An outage that begins between those two commits has the effect of one that begins just after them: the log has only its spares without the suspect.

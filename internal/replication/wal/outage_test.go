@@ -52,7 +52,6 @@ func (c *testCluster) newOutageLog(lease *outageLease, isBlocked *atomic.Bool, r
 }
 
 func TestLagAtTheStartOfACoordinatorOutageCostsNoSegment(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	for killedIndex := range 3 {
 		runCluster(t, 4, 1, func(c *testCluster) {
 			lease, isBlocked := &outageLease{}, &atomic.Bool{}
@@ -67,7 +66,7 @@ func TestLagAtTheStartOfACoordinatorOutageCostsNoSegment(t *testing.T) {
 			c.killNode(c.nodes[1+killedIndex])
 			require.NoError(c, log.appendRecord(100))
 			time.Sleep(30 * time.Second)
-			openbug.RequireCorrect(c, log.getAcknowledgedCount() == len(log.positions), "a record is unacknowledged after 30 s with three live servers")
+			require.Equal(c, len(log.positions), log.getAcknowledgedCount(), "a record is unacknowledged after 30 s with three live servers")
 		})
 	}
 }

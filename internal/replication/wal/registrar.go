@@ -32,7 +32,7 @@ const (
 func (w *Writer) runRegistrar(ctx context.Context) {
 	limiter := rate.NewLimiter(commitsPerSecond, commitBurst)
 	var registered []*openSegment
-	for {
+	for hasJustCommitted := false; ; {
 		directoryChanged := w.config.Directory.WatchServers()
 		w.mutex.Lock()
 		segments := w.planSegments()
@@ -45,9 +45,15 @@ func (w *Writer) runRegistrar(ctx context.Context) {
 		if retained := w.listRetainedSegments(registered, segments); len(retained) > 0 {
 			segments, replanning = append(segments, retained...), time.After(resendDelay)
 		}
+		// An outage is noticed only after a timeout, so a commit that keeps these precedes the one that drops them.
+		var suspected []*openSegment
+		if !hasJustCommitted {
+			suspected = w.listSuspectedSegments(registered, segments)
+		}
+		segments, hasJustCommitted = append(segments, suspected...), len(suspected) > 0
 		w.open.usable = slices.DeleteFunc(slices.Clone(registered), func(segment *openSegment) bool { return !slices.Contains(segments, segment) })
 		state, repairCount := w.closed.buildState(), w.closed.repairCount
-		needsCommit := !haveSameMembers(segments, registered) || repairCount != w.closed.storedRepairCount ||
+		needsCommit := len(suspected) > 0 || !haveSameMembers(segments, registered) || repairCount != w.closed.storedRepairCount ||
 			state.StartPosition != w.stored.StartPosition || state.ClosedPosition-w.stored.ClosedPosition >= w.config.SegmentBytes
 		w.mutex.Unlock()
 
@@ -66,6 +72,9 @@ func (w *Writer) runRegistrar(ctx context.Context) {
 			w.markRegistered(ctx, segments, repairCount)
 			if limiter.Wait(ctx) != nil {
 				return
+			}
+			if hasJustCommitted {
+				continue
 			}
 		}
 		select {
@@ -98,6 +107,13 @@ func (w *Writer) listRetainedSegments(registered, planned []*openSegment) []*ope
 	}
 	return slices.DeleteFunc(slices.Clone(registered), func(segment *openSegment) bool {
 		return slices.Contains(planned, segment) || !w.areProcessesLive(segment.replicas)
+	})
+}
+
+// listSuspectedSegments returns the registered segments that planned lacks although their suspects are live.
+func (w *Writer) listSuspectedSegments(registered, planned []*openSegment) []*openSegment {
+	return slices.DeleteFunc(slices.Clone(registered), func(segment *openSegment) bool {
+		return slices.Contains(planned, segment) || !w.open.hasSuspect(segment) || !w.areProcessesLive(segment.replicas)
 	})
 }
 

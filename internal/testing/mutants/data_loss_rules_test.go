@@ -114,6 +114,11 @@ var dataLossMutants = []mutant{
 		"server", "TailIsDecidedWhileAnotherRegion",
 	},
 	{
+		"a suspected segment is dropped only after a commit that keeps it",
+		"replication/wal/registrar.go", "if !hasJustCommitted {", "if false {",
+		"replication/wal", "LagAtTheStartOfACoordinatorOutage",
+	},
+	{
 		"no segment is dropped without coordinator contact",
 		"replication/wal/registrar.go", "!w.lacksCoordinatorContact() ||", "true ||",
 		"replication/wal", "LagWithoutCoordinators",
