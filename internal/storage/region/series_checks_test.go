@@ -19,7 +19,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
-	"github.com/kobalt-grid/regiondb/internal/testing/model"
 )
 
 // exactNumber is a value, and the fraction digits of its text.
@@ -163,6 +162,7 @@ func (c *seriesComparison) requireErasure() {
 	deadline := c.now
 	c.advanceClock(compaction.MaxObsoleteAge.Microseconds() + second)
 	c.synchronizeClocks()
+	isLive := c.indexModelCells()
 	for _, purged := range c.regions {
 		var previous *pb.Manifest
 		for stepCount := 0; previous != purged.GetManifest(); stepCount++ {
@@ -175,7 +175,7 @@ func (c *seriesComparison) requireErasure() {
 				family := c.schema.FindFamily(cell.Family)
 				isOverdue := family.TtlMicroseconds > 0 && cell.Timestamp+family.TtlMicroseconds < deadline
 				if isOverdue && family.MinVersions > 0 {
-					isOverdue = !c.hasModelCell(key, cell)
+					isOverdue = !isLive[identifyCell(key, cell)]
 				}
 				if isOverdue || c.deletedCells[identifyCell(key, cell)] {
 					require.Failf(c.t, "obsolete cell on disk", "%#v, expired=%t, in %v of %v", identifyCell(key, cell), isOverdue, reference, previous)
@@ -185,10 +185,14 @@ func (c *seriesComparison) requireErasure() {
 	}
 }
 
-func (c *seriesComparison) hasModelCell(key string, cell row.Cell) bool {
-	return slices.ContainsFunc(c.model.Scan(row.Range{Start: []byte(key), End: []byte(key + "\x00")}, &row.Selection{}), func(stored model.Row) bool {
-		return slices.ContainsFunc(stored.Cells, func(other row.Cell) bool { return identifyCell(key, other) == identifyCell(key, cell) })
-	})
+func (c *seriesComparison) indexModelCells() map[cellIdentity]bool {
+	isLive := map[cellIdentity]bool{}
+	for _, stored := range c.model.Scan(row.Range{}, &row.Selection{}) {
+		for _, cell := range stored.Cells {
+			isLive[identifyCell(stored.Key, cell)] = true
+		}
+	}
+	return isLive
 }
 
 // visitStoredCells ignores the bounds of the file's references.
