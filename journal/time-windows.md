@@ -83,6 +83,8 @@ The preload is bound by CPU, evenly spread: 460 ns a row in the server and 280 i
 
 Nothing grew; the p99 was high while another load shared the cores. Both runs failed my first bound, twice the live bytes on a disk. It ignored that a replaced file stays for up to 15 s, which here is two windows. The bounds are now 1.6 times for listed files and three times for the disk.
 
+Both were run again with those bounds, on three shared cores. With 1% deleted, 76 windows had 39 to 43 MiB listed and 47 to 69 on a disk; with 30%, 60 windows had 36 to 42 and 50 to 79. A bound of three times would hide a constant leak of 10 MiB or more, so the test now also requires each disk to come within 1 MiB of the listed files after the load. The second run had that check and passed it: the excess is files that wait for the collector.
+
 ## A TTL with `min_versions`
 
 A version that only `min_versions` keeps expires when any newer file gets another, so such a table had one window, and was rewritten every six days. Now a compaction gives each row its versions from the older files, and marks its output as a deletion. The ordinary purge then rewrites only the windows that held those rows. A row above 4 KiB is not combined, and its file merges all windows as before. At first such a file counted as a deletion at each rewrite, so purges never ended; `TestSeriesMatchModel` found that, and now also looks for superseded versions on the disk.

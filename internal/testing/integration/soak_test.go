@@ -101,6 +101,7 @@ func TestSoakThroughWindows(t *testing.T) {
 	require.Less(t, slices.Max(samples["listed_mib"]), 1.6*liveMiB)
 	// A replaced file stays for up to 15 s, which the test does not shorten. That is two windows, each written several times.
 	require.Less(t, slices.Max(samples["copy_mib"]), 3*liveMiB)
+	s.requireCollection()
 }
 
 type soak struct {
@@ -247,24 +248,45 @@ func (s *soak) takeSample() map[string]float64 {
 	s.mutex.Unlock()
 	slices.Sort(durations)
 	sample := map[string]float64{"get_p99_ms": float64(durations[len(durations)*99/100].Microseconds()) / 1000}
+	listedBytes, maxFileCount := s.measureListedFiles()
+	sample["listed_mib"], sample["region_files"] = float64(listedBytes>>20), float64(maxFileCount)
+	for _, name := range s.ListServerNames() {
+		sample["copy_mib"] = max(sample["copy_mib"], float64(s.measureCopyBytes(name)>>20))
+	}
+	return sample
+}
+
+// measureListedFiles returns the bytes of the table's files, and the most files of one region.
+func (s *soak) measureListedFiles() (byteCount int64, maxFileCount uint64) {
 	regions, err := s.table.ListRegions(s.t.Context())
 	require.NoError(s.t, err)
 	for _, region := range regions {
-		sample["region_files"] = max(sample["region_files"], float64(region.FileCount))
-		sample["listed_mib"] += float64(region.FileBytes >> 20)
+		byteCount, maxFileCount = byteCount+int64(region.FileBytes), max(maxFileCount, region.FileCount)
 	}
-	for _, name := range s.ListServerNames() { // Each server has a copy of every file.
-		_, directory := s.OpenDisk(name)
-		var copyBytes int64
-		require.NoError(s.t, fs.WalkDir(os.DirFS(filepath.Join(directory, "files")), ".", func(_ string, entry fs.DirEntry, err error) error {
-			if err == nil {
-				if info, err := entry.Info(); err == nil { // The file may have been collected.
-					copyBytes += info.Size()
-				}
+	return byteCount, maxFileCount
+}
+
+// measureCopyBytes returns the size of the files on a server's disk. Each server has a copy of every file.
+func (s *soak) measureCopyBytes(serverName string) (byteCount int64) {
+	_, directory := s.OpenDisk(serverName)
+	require.NoError(s.t, fs.WalkDir(os.DirFS(filepath.Join(directory, "files")), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil { // The file may have been collected.
+				byteCount += info.Size()
 			}
-			return err
-		}))
-		sample["copy_mib"] = max(sample["copy_mib"], float64(copyBytes>>20))
+		}
+		return err
+	}))
+	return byteCount
+}
+
+// requireCollection waits for two collections at most, until each disk has had only the listed files.
+func (s *soak) requireCollection() {
+	const timeout, maxExcessBytes = 30 * time.Second, 1 << 20
+	serverNames := slices.Clone(s.ListServerNames())
+	for deadline := time.Now().Add(timeout); len(serverNames) > 0; time.Sleep(100 * time.Millisecond) {
+		require.True(s.t, time.Now().Before(deadline), "%v have over %d bytes of unlisted files after %v", serverNames, maxExcessBytes, timeout)
+		listedBytes, _ := s.measureListedFiles()
+		serverNames = slices.DeleteFunc(serverNames, func(name string) bool { return s.measureCopyBytes(name) <= listedBytes+maxExcessBytes })
 	}
-	return sample
 }
