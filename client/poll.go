@@ -254,9 +254,11 @@ func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpda
 }
 
 // scheduleDisconnect ends the other calls to a failed server. It lets the rerouted requests of all clients go first.
+// If the server has returned meanwhile, a connection without progress may still lead to the failed process.
 func (p *poller) scheduleDisconnect(serverID uint64, connection *rpc.Client) {
+	progress := connection.GetProgress()
 	time.AfterFunc(drawRenewalDelay(), func() {
-		if server := p.router.cache.Load().servers[serverID]; !server.isLive || server.connection != connection {
+		if server := p.router.cache.Load().servers[serverID]; !server.isLive || server.connection != connection || connection.GetProgress() == progress {
 			connection.Disconnect()
 		}
 	})

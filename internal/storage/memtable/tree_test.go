@@ -50,10 +50,16 @@ func TestSeeksAgreeWithASortedList(t *testing.T) {
 		return string(key)
 	}
 	for name, newKey := range map[string]func(step int) string{
-		"ascending":          func(step int) string { return fmt.Sprintf("%08d", step) },
-		"descending":         func(step int) string { return fmt.Sprintf("%08d", 1e6-step) },
-		"series":             func(step int) string { return fmt.Sprintf("%010d#%010d", random.IntN(300), step) },
-		"runs":               func(step int) string { return fmt.Sprintf("%03d#%06d", step/7*37%101, step^step>>9&3) },
+		"ascending":  func(step int) string { return fmt.Sprintf("%08d", step) },
+		"descending": func(step int) string { return fmt.Sprintf("%08d", 1e6-step) },
+		"series":     func(step int) string { return fmt.Sprintf("%010d#%010d", random.IntN(300), step) },
+		"runs":       func(step int) string { return fmt.Sprintf("%03d#%06d", step/7*37%101, step^step>>9&3) },
+		"late readings": func(step int) string {
+			if random.IntN(10) == 0 {
+				step = random.IntN(step + 1)
+			}
+			return fmt.Sprintf("%04d#%010d", random.IntN(100), step)
+		},
 		"extreme digests":    func(int) string { return drawBytes(24) },
 		"long common prefix": func(int) string { return strings.Repeat("p", maxPrefixBytes-4+8*random.IntN(3)) + drawBytes(12) },
 	} {
@@ -71,6 +77,11 @@ func TestSeeksAgreeWithASortedList(t *testing.T) {
 			}
 			expectedKeys := selectKeys(keys, start, isReverse, maxCount)
 			require.Equal(t, expectedKeys, listKeys(&table.Memtable, table.retention.Now, start, isReverse, maxCount), "%s: start=%q", name, start)
+		}
+		for _, key := range keys { // Each seek descends through the inner pages, which a full scan does not verify.
+			if actualKeys := listKeys(&table.Memtable, table.retention.Now, key+"\x00", true, 1); !slices.Equal([]string{key}, actualKeys) {
+				require.Equal(t, []string{key}, actualKeys, name)
+			}
 		}
 		middleIndex, _ := slices.BinarySearch(keys, string(table.FindMiddleKey()))
 		require.InEpsilon(t, len(keys)/2, middleIndex, 0.3, name)
