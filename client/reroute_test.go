@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -109,5 +110,21 @@ func TestEachCallbackRunsOnceDuringRepeatedFailovers(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, actual.GetValue("f", "q"), int(appendCount.Load()))
 		require.Greater(t, table.client.GetCounters().RetryCount, uint64(failoverCount))
+	})
+}
+
+func TestReroutedCallbackWriteKeepsItsUnknownOutcome(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		table := openPollingTables(t, cluster, 1)[0]
+		cluster.interceptOnce(rpc.MethodMutate, func(_ uint64, serve func() ([]byte, error)) ([]byte, error) {
+			cluster.fabric.Isolate("server-2")
+			return serve()
+		})
+		cluster.fabric.CrashHost("server-3") // The successor receives no attempt.
+		time.AfterFunc(time.Second, func() {
+			cluster.publishServer(2, false)
+			cluster.assignRange("b", "", 3, pb.RouteCause_ROUTE_CAUSE_FAILURE)
+		})
+		require.ErrorIs(t, awaitAppend(t.Context(), table, "b"), ErrOutcomeUnknown)
 	})
 }

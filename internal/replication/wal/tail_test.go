@@ -139,6 +139,34 @@ func TestRecoveryDuringFenceOffersNoStateThatTheMirrorHasReplaced(t *testing.T) 
 	})
 }
 
+func TestRecoveryFromAMirrorWithoutTheLastSegmentsLosesNoRecord(t *testing.T) {
+	runCluster(t, 6, 1, func(c *testCluster) {
+		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
+		log.writeRecords(10, 100)
+		getStaleEntry := log.freezeEntry()
+		for range 3 {
+			node := log.listActiveNodes()[1]
+			c.killNode(node)
+			c.fenceNode(node)
+			time.Sleep(time.Second) // The writer refuses appends until it has registered another segment.
+			log.writeRecords(10, 100)
+			c.startNode(node)
+		}
+		c.killNode(c.nodes[0])
+		c.fenceNode(c.nodes[0])
+		close(fenced)
+		offerCount := 0
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, getStaleEntry, fenced, func(_ *pb.LogState, txn *metastore.Txn) bool {
+			offerCount++
+			result, err := metastore.CommitTxn(c.Context(), c.coordinator.Metastore, txn)
+			require.NoError(c, err)
+			return result.Committed
+		}))
+		require.Equal(c, 1, offerCount)
+		require.Len(c, log.requireRecovery(), 40)
+	})
+}
+
 func TestRecoveryDuringFenceStoresNothingForALiveIncarnation(t *testing.T) {
 	runCluster(t, 5, 1, func(c *testCluster) {
 		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
