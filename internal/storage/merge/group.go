@@ -85,6 +85,7 @@ type groupIterator struct {
 func (i *groupIterator) Seek(key []byte) (*row.Delta, error) {
 	i.merger.closeSources()
 	i.merger.unchargeSources(i.request.Memory)
+	key = slices.Clone(key) // The merger seeks a source to it only when it needs that source.
 	if i.request.Reverse {
 		i.request.Keys.End = key
 	} else {

@@ -18,7 +18,7 @@ type rangeReducer struct {
 	ranges                               []row.Range
 	suffixes                             columnar.SuffixRange
 	isReverse, omitsRows                 bool
-	lastKey                              []byte
+	lastKey, seekKey                     []byte
 	rows                                 []string
 	receivedCount, runRowCount, endCount int
 }
@@ -33,6 +33,7 @@ func formatValues(key string, cells []row.Cell) string {
 
 func (r *rangeReducer) ReduceRow(buffer []byte, source *row.Row) []byte {
 	r.lastKey, r.receivedCount = append(r.lastKey[:0], source.Key...), r.receivedCount+1
+	r.overwriteSeekKey()
 	if _, isNeeded := merge.SearchRanges(r.ranges, source.Key); isNeeded && !r.omitsRows {
 		cells, _ := source.AppendCells(nil)
 		r.rows = append(r.rows, formatValues(string(source.Key), cells))
@@ -65,7 +66,23 @@ func (r *rangeReducer) ReduceRun(buffer []byte, vectors *columnar.Vectors, start
 	return buffer
 }
 
+// overwriteSeekKey makes a source that has retained the last seek key skip all of its rows.
+func (r *rangeReducer) overwriteSeekKey() {
+	if len(r.seekKey) > 0 && r.isReverse {
+		r.seekKey[0] = 0
+	} else if len(r.seekKey) > 0 {
+		r.seekKey[0] = 0xff
+	}
+}
+
+// GetSeekKey reuses the memory of its result, as aggregate.Reducer does.
 func (r *rangeReducer) GetSeekKey() (key []byte, isFull bool) {
+	key, isFull = r.findSeekKey()
+	r.seekKey = append(r.seekKey[:0], key...)
+	return r.seekKey, isFull
+}
+
+func (r *rangeReducer) findSeekKey() (key []byte, isFull bool) {
 	switch index, isNeeded := merge.SearchRanges(r.ranges, r.lastKey); {
 	case r.lastKey == nil || isNeeded:
 		return nil, r.endCount > 0 && r.receivedCount%r.endCount == 0
@@ -139,6 +156,19 @@ func TestSeekingScanOpensOnlyTheFilesAndBlocksOfItsKeys(t *testing.T) {
 	require.Equal(t, 1, files.reader.Stats.SourceCount)
 	require.GreaterOrEqual(t, reducer.receivedCount, 96*meterCount)
 	require.Less(t, reducer.receivedCount, 2880*meterCount/3)
+}
+
+// See journal/bug-W621-group-retains-seek-key.md.
+func TestSeekingScanReadsEveryFileOfAGroup(t *testing.T) {
+	const meterCount, readingCount = 4, 300
+	for _, isReverse := range []bool{false, true} {
+		files := (&readingSet{meterCount: meterCount, fileCount: 3, readingCount: readingCount}).newStore(t)
+		files.sources = []merge.Source{merge.NewGroup(files.sources, files.retention)}
+		reducer := newDayReducer(meterCount, readingCount-48) // The day spans two files.
+		reducer.isReverse, reducer.omitsRows = isReverse, false
+		files.scanRanges(reducer, row.Range{}, merge.Limits{}, nil)
+		require.Equal(t, 96*meterCount, len(reducer.rows), "isReverse=%v", isReverse)
+	}
 }
 
 // BenchmarkOneDay reports the CPU time for one day of one meter, when a scan reads that of every meter.

@@ -176,7 +176,7 @@ func (p *ScanProperties) resetProperties() {
 // may run past Request.Keys. The Delta struct is valid until the next call.
 type Iterator interface {
 	// Seek moves to the first key at or above key or, in reverse, to the last key
-	// below it. An empty key is unbounded.
+	// below it. An empty key is unbounded. It must not retain key.
 	Seek(key []byte) (*row.Delta, error)
 	// Next moves one key in the iterator's direction.
 	Next() (*row.Delta, error)

@@ -319,4 +319,9 @@ var scanMutants = []mutant{
 		"protocol/columnar/series.go", "k.middles.isEmpty() && k.tails.isEmpty() && ", "",
 		"storage/merge", "SeriesMatchModel",
 	},
+	{
+		"a group does not retain the key of a seek",
+		"storage/merge/group.go", "key = slices.Clone(key)", "",
+		"storage/merge", "SeekingScanReadsEveryFileOfAGroup",
+	},
 }
