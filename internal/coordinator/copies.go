@@ -47,10 +47,6 @@ type copySurvey struct {
 // surveyCopies asks each holder of files for which isAsked returns true about its copies. The
 // survey is valid despite the error, which is that of a holder that has not answered.
 func (c *serverCaller) surveyCopies(ctx context.Context, files []*pb.StoredFile, timeout time.Duration, isAsked func(*pb.Server) bool) (copySurvey, error) {
-	type copyID struct {
-		file     fileID
-		serverID uint64
-	}
 	keysByHolder, isListed := map[uint64][]*pb.FileKey{}, map[copyID]bool{}
 	for _, file := range files {
 		for _, serverID := range file.ReplicaServerIds {

@@ -25,15 +25,22 @@ type fileAssessment struct {
 	absentHolderIDs []uint64
 	missing         missingFiles
 
-	// It is reused until expiryTime, unless a server record changes after serverRevision.
-	serverRevision int64
-	expiryTime     time.Time
+	// It is reused until expiryTime, unless a server record changes after serverRevision, or one
+	// of unaskedIncarnations reports again. With millions of references that time is minutes.
+	serverRevision      int64
+	unaskedIncarnations []uint64
+	expiryTime          time.Time
+}
+
+func (a *fileAssessment) isReusable(samples map[uint64]*serverSample, serverRevision int64) bool {
+	return a != nil && a.serverRevision == serverRevision && time.Now().Before(a.expiryTime) &&
+		!slices.ContainsFunc(a.unaskedIncarnations, func(incarnation uint64) bool { return samples[incarnation] != nil })
 }
 
 // getFileAssessment asks the servers that have a sample. serverRevision must precede the samples.
 func (r *statusReporter) getFileAssessment(samples map[uint64]*serverSample, serverRevision int64) *fileAssessment {
 	currentRevision := queryCluster(r.tracker, func(c clusterView) int64 { return c.serverRevision })
-	if cached := r.files.Load(); cached != nil && cached.serverRevision == currentRevision && time.Now().Before(cached.expiryTime) {
+	if cached := r.files.Load(); cached.isReusable(samples, currentRevision) {
 		return cached
 	}
 	var servers []*pb.Server
@@ -50,6 +57,11 @@ func (r *statusReporter) getFileAssessment(samples map[uint64]*serverSample, ser
 	files := listStoredFiles(manifests...)
 	survey, _ := r.caller.surveyCopies(r.termCtx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
 	result := assessFiles(files, placement.NewRing(servers), survey)
+	for _, server := range servers {
+		if samples[server.Incarnation] == nil {
+			result.unaskedIncarnations = append(result.unaskedIncarnations, server.Incarnation)
+		}
+	}
 	// The holders may have deleted a file that a compaction has replaced meanwhile.
 	if slices.ContainsFunc(files, func(file *pb.StoredFile) bool { return len(survey.listLackingHolders(file)) > 0 }) {
 		ctx, cancel := context.WithTimeout(r.termCtx, copyCheckTimeout)
