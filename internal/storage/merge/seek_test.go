@@ -160,11 +160,12 @@ func TestSeekingScanOpensOnlyTheFilesAndBlocksOfItsKeys(t *testing.T) {
 
 // See journal/bug-W621-group-retains-seek-key.md.
 func TestSeekingScanReadsEveryFileOfAGroup(t *testing.T) {
-	const meterCount, readingCount = 4, 300
-	for _, isReverse := range []bool{false, true} {
+	const meterCount, readingCount = 6, 2880
+	// The day spans two files. The first in the scan's order has more of it than a cursor reads ahead.
+	for isReverse, firstReading := range map[bool]int{false: readingCount - 90, true: readingCount - 6} {
 		files := (&readingSet{meterCount: meterCount, fileCount: 3, readingCount: readingCount}).newStore(t)
 		files.sources = []merge.Source{merge.NewGroup(files.sources, files.retention)}
-		reducer := newDayReducer(meterCount, readingCount-48) // The day spans two files.
+		reducer := newDayReducer(meterCount, firstReading)
 		reducer.isReverse, reducer.omitsRows = isReverse, false
 		files.scanRanges(reducer, row.Range{}, merge.Limits{}, nil)
 		require.Equal(t, 96*meterCount, len(reducer.rows), "isReverse=%v", isReverse)
