@@ -20,11 +20,37 @@ The first version let a move commit the new order with the copied files, before 
 
 ## Pace
 
-Three moves to a server run at once, or one for each 64 displaced regions, each with a standby that is warmed first, and a flush of what was written since the takeover. Handing the unflushed log back was rejected: its owner is live, so that log is not final, and every rule of recovery would need a second form. Sending the sampled hot keys was rejected too: a region that was away for 3 s has about one.
+Three moves to a server run at once, or one for each 64 displaced regions up to eight, each with a standby that is warmed first, and a flush of what was written since the takeover. Handing the unflushed log back was rejected: its owner is live, so that log is not final, and every rule of recovery would need a second form. Sending the sampled hot keys was rejected too: a region that was away for 3 s has about one.
 
 The first return waits 250 ms. Each further restart or fence within 10 minutes doubles that, up to 5 minutes. `node check-stop` waits for displaced regions, so that they do not pile up on the last servers of a rolling restart.
 
 A region waits while another server of its replica set is down, because the move would replace that one.
+
+## Thousands of regions
+
+The return of 8,000 regions ran 125 moves at once. A third of an owner's CPU time rebuilt its region index after each. Most of the rest was flushes: of inherited logs, for each move, and for each new standby. They are smaller than a slice of the background budget, so none ever waited for it.
+
+- The index is now spliced, and its map by id is changed in place.
+- While a server has reads, each of those steps takes 256 KiB of the budget, which is about its 2.5 ms of CPU time. Other moves relieve their owner, and do not wait.
+
+Three servers with a core each and 24,000 regions, 800 gets and 300 inserts a second, on five idle cores. One run each; the ranges are over the windows of 2 s during the return.
+
+| | Get p99, ms | Longest get, ms | Insert p50, ms | Regions a second |
+| --- | --- | --- | --- | --- |
+| Before | 27 to 42 | 354 | 31 to 43 | 480 |
+| After | 5 to 16 | 37 | 1.5 to 4.7 | 55 |
+| After the return of the first row | 5 to 9 | 20 | 1.7 to 2.0 | |
+
+**So that return takes about 150 s instead of 17**, and `check-stop` waits as long. No run showed the impairment that was once reported there. A first version charged 512 KiB, and nothing for inherited logs. It returned as few regions, while the servers still used 1.8 cores instead of 1.2 (busy, one run each).
+
+`national-slice.json` at a tenth of its rate, with 4 million rows and a restart, on six idle cores. Three alternating runs, from the restart on:
+
+| | Slow gets | Longest get, ms |
+| --- | --- | --- |
+| Before | 1,472; 4,372; 1,233 | 68; 116; 45 |
+| After | 180; 1,870; 234 | 25; 76; 24 |
+
+The target is none. In the first of those runs most fell into the second of the process's start; the second was not traced. On five saturated cores there was no clear gain: 36,114 before and 30,942 after, one run each.
 
 ## What is copied
 

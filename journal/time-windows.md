@@ -101,9 +101,24 @@ With real etcd, four or six servers and four overloaded cores, I split regions o
 | 3,000 | 23 | 11 | 29 | 38 |
 | 8,000 | 55 to 86, six times | 45; 54 | 97 | Not reached |
 
-Up to 3,000 regions, the restored tables had every row. **At 8,000, in both runs, the table that was restored from the snapshot did not open** within 40 and 69 s, and in the second, servers were fenced and a backup failed. Each server then had 2,700 to 4,000 regions and under one core, against the planned 133 and four; that is the likely cause, but it was not traced.
+Up to 3,000 regions, the restored tables had every row. **At 8,000, in both runs, the table that was restored from the snapshot did not open** within 40 and 69 s, and in the second, servers were fenced and a backup failed. Each server then had 2,700 to 4,000 regions and under one core, against the planned 133 and four; the causes follow.
 
 At 8,000 the collection of files failed 107 times: a listing waits for a scan of the metastore, and had 5 s. Its timeout now doubles, and it no longer holds the coordinator's lock.
+
+### The causes at 8,000 regions
+
+Profiles of that table, on four servers of 4 GiB and five shared cores, with compaction paused. Each figure is one run.
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| A mirror compared each reference of a part with all others to the same file, 1,000 after the splits. That was 75% of each coordinator's CPU time, and the lag that failed the listings. | The pool is keyed by a digest. | A snapshot took over 150 s, then 16 s beside a recovery, and 5 s with the next rows. |
+| Each reader had its own copy of a file's metadata: 722 MB of a heap of 1,790. The restore doubled the heap to the limit, and collections starved the servers until they were fenced. | Readers share it. | 42 MB, after the restore. The restore then took 23 s, but a server was still fenced, and a count failed. |
+| A report passed four times over every file, and abandoned ones went on. After 8 s without one, the leader fences. | Sizes are cached by manifest, and a report ends with its timeout. | With the next row: a restore in 13.5 s, a count of every row in 3.4 s, a backup in 14 s, no fence and no failed listing. |
+| One call started all new standbys of a successor, outlasted its timeout of 2 s, and was repeated beside itself. | At most 8,192 files a call, which ends with its timeout. | Not measured apart. |
+| Inventories listed a shared file for each region, which also stretched the grace period of repair to five minutes. | Once. | Not measured apart. |
+| `status` reused a count from one missed report for 105 s, and so showed 528 files with too few copies. | It counts again when that server reports. | Only a unit test. |
+
+An open file still takes about 1.5 kB of heap, which the block cache now gives up. Each server had 3 GB resident for 4,000 regions and as many standbys. **Nothing refuses a region that does not fit**: a cold start of 16,000 such regions, after the failure above, gave one server so many that it was fenced. Discarding standbys would halve the need. It was not built, because each refused feed costs a flush every 5 s.
 
 ## Uploads
 
