@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-060) found no lost write, and two wrong restores, which are fixed.
+**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-060-under-overload) found no lost write, and two wrong answers after a schema change, which are fixed.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](fault-catalogue.md#the-tests-of-each-promise), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -476,6 +476,58 @@ Reading found no fault in the activation, the event loop, the deferred writes of
 ### Not covered
 
 SQL; Python, Java and Node clients; S3; full or damaged disks; peak load and large data; real machines. The aimed takeover test has no etcd and no node of 0.5.0. The fixes of L125 and L270 were only read.
+
+## The check of 0.6.0 under overload
+
+A model that had written none of the code checked the changes from cd21a5b4 to 3e23e8d3. Its recorder uses the Go client, `regiondb sql` and PostgreSQL's protocol, against five servers and three coordinators. All processes shared five cores of a busy machine.
+
+### Promises and method
+
+One table has 600,000 readings, and one writer for each row at a time. A row holds its version, a weight, and two numbers that sum to that weight. So a total's weight is exact, and its count and its sum of versions have bounds. Up to 12,000 calls and 120 batches are in flight, with timeouts of 20 ms to 4 s. A server reported overload in 84% of the status samples.
+
+| Promise | Check |
+| --- | --- |
+| P1, P2, P5 | Each row of a get, callback read, multi-get, scan or query is one whole version, no older than the last that was acknowledged or read before the call. |
+| P3 | Scans of up to 200,000 rows, multi-scans and ordered queries, in both directions and with ranges of key times. An omitted row must have been absent. |
+| P4 | `verify --cluster` probes every server beside the load, in three runs, one through the gateway. Calls with the default timeout are timed. |
+| A write with any error but "outcome unknown" did not apply; none applies twice | No read may show a refused version. Up to three million puts and increments a run have keys of their own, which a final scan compares with their outcomes. So do range deletes. |
+| A batch keeps the order within a row | It appends about 30 numbered bytes to each of four rows. |
+| SQL, `count` and `aggregate` read each row once | Eight kinds of query and four of total, over up to the whole table, by meter, by hour, by both, or as one group. |
+
+The faults were crashes of one, two or all servers, pauses, stalls of 50 to 500 ms, throttling, clean stops, isolation, cuts from the coordinators, empty and old disks, and a pause or crash of the leader during a failover. Some were aimed at a region that the status showed in a move, split or merge. In three runs the clients' connections lost their replies and were reset every few seconds. Two had 1,200 regions, where a build with a counter showed replays in groups. One used TLS, one a server and one a client with the race detector. The last six also changed a TTL every 5 s, and the last four ingested files, deleted ranges and paused compactions under the queries.
+
+| Runs of 60 to 100 s | 6ccb9b12 to 626623fa | 3e23e8d3 |
+| --- | --- | --- |
+| Runs | 12 | 2 |
+| Violations | 11, all W621 | 0 |
+| Faults; aimed at a transition | 215; 49 | 42; 6 |
+| The balancer's splits; its moves for load or evenness | 21; 545 | 4; 113 |
+| Acknowledged writes | 21,663,050 | 5,817,814 |
+| Writes with `ErrOverloaded`; other definite failures | 3,588,843; 1,133,404 | 539,295; 210,682 |
+| Writes with an unknown outcome | 2,820,239 | 768,620 |
+| Rows compared | 114,733,058 | 22,269,163 |
+| Queries; counts and aggregates | 5,095; 2,965 | 1,016; 496 |
+| Rows in their totals | 1,466,199,289 | 246,887,148 |
+| Longest get or write with the default timeout | 9.9 s | 9.3 s |
+| `verify` with its own faults, seeds 124000 to 124006; violations | 6, one an upgrade from 0.5.0; 0 | 1; 0 |
+| Seeds of the simulation, from 124200 to 124999; failures | 351; 1, W620 | 199; 0 |
+
+Nine queries failed, each a new command that found no server listening. Three schema changes exceeded the recorder's timeout of 10 s during faults; they were not traced.
+
+**It can fail.** A run with falsified replies reported 20 kinds of violation. In a build whose server reports a delayed batch as shed after applying it, 821 refused writes were seen. That build also skipped a row at the end of a full page, which gave 109 wrong totals and omissions.
+
+### Findings
+
+Both need the files that precede a schema change, which exist only until the next compaction. No release has the code that exposed them.
+
+- [W620](bug-W620-move-divides-schema-group.md): a move revived an overwritten version, or stored a manifest on which each successor panicked. The simulation found it.
+- [W621](bug-W621-group-retains-seek-key.md): a range of key times missed rows. Eight runs had passed before the first one with schema changes found it, and the four after the fix passed. `verify` and the simulation send no such query.
+
+Reading found no fault in the windows and held calls of the client, the outcomes of shed and rerouted writes, the memtable's tree, the replay in groups, the shorter lease, or the log's state from the mirror. It had also missed both findings. Without the mark that 7a0525c9 adds for L420, its test fails 30 of 30 runs, and with it none. No test has a seal that fails with a disk error.
+
+### Not covered
+
+Power losses, full or damaged disks and wrong clocks under overload; SQL joins, windows and changes of a table's SQL schema; several versions or expiring cells under queries; SQL beside nodes of 0.5.0; Python, Java and Node clients; data beyond memory; thousands of clients; real machines. The balancer split only 25 times, so few faults met such a split.
 
 ## Open points of a code review
 
