@@ -494,7 +494,7 @@ One table has 600,000 readings, and one writer for each row at a time. A row hol
 | A batch keeps the order within a row | It appends about 30 numbered bytes to each of four rows. |
 | SQL, `count` and `aggregate` read each row once | Eight kinds of query and four of total, over up to the whole table, by meter, by hour, by both, or as one group. |
 
-The faults were crashes of one, two or all servers, pauses, stalls of 50 to 500 ms, throttling, clean stops, isolation, cuts from the coordinators, empty and old disks, and a pause or crash of the leader during a failover. Some were aimed at a region that the status showed in a move, split or merge. In three runs the clients' connections lost their replies and were reset every few seconds. Two had 1,200 regions, where a build with a counter showed replays in groups. One used TLS, one a server and one a client with the race detector. The last six also changed a TTL every 5 s, and the last four ingested files, deleted ranges and paused compactions under the queries.
+The faults were crashes of one, two or all servers, pauses, stalls of 50 to 500 ms, throttling, clean stops, isolation, cuts from the coordinators, empty and old disks, and a pause or crash of the leader during a failover. Some were aimed at a region that the status showed in a move, split or merge. In three runs the clients' connections lost their replies and were reset every few seconds. Two had 1,200 regions; a further run of that size, with a counter in the build, showed replays in groups. One used TLS, one a server and one a client with the race detector. The last six also changed a TTL every 5 s, and the last four ingested files, deleted ranges and paused compactions under the queries.
 
 | Runs of 60 to 100 s | 6ccb9b12 to 626623fa | 3e23e8d3 |
 | --- | --- | --- |
@@ -521,7 +521,7 @@ Nine queries failed, each a new command that found no server listening. Three sc
 Both need the files that precede a schema change, which exist only until the next compaction. No release has the code that exposed them.
 
 - [W620](bug-W620-move-divides-schema-group.md): a move revived an overwritten version, or stored a manifest on which each successor panicked. The simulation found it.
-- [W621](bug-W621-group-retains-seek-key.md): a range of key times missed rows. Eight runs had passed before the first one with schema changes found it, and the four after the fix passed. `verify` and the simulation send no such query.
+- [W621](bug-W621-group-retains-seek-key.md): a range of key times missed rows. Eight runs had passed before the first one with schema changes found it, and the five after the fix passed. `verify` and the simulation send no such query.
 
 Reading found no fault in the windows and held calls of the client, the outcomes of shed and rerouted writes, the memtable's tree, the replay in groups, the shorter lease, or the log's state from the mirror. It had also missed both findings. Without the mark that 7a0525c9 adds for L420, its test fails 30 of 30 runs, and with it none. No test has a seal that fails with a disk error.
 
