@@ -189,7 +189,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [A thousand machines](thousand-servers.md)
 - [A review of the fixes of 0.6.0](review-of-0.6.0-fixes.md)
 - [A review of the storage engine of 0.6.0](review-of-0.6.0-storage.md)
-- [The main job after sorted file 4, the event loop and the activation](main-job-towards-0.6.0.md)
+- [The main job on the way to 0.6.0](main-job-towards-0.6.0.md)
 - [The last comparison of 0.5.0 with 0.4.0](cost-of-0.5.0.md)
 - [Failing simulation seeds of 0.5.0](failing-seeds-of-0.5.0.md)
 - [Failing simulation seeds of 0.6.0](failing-seeds-of-0.6.0.md)

@@ -2,12 +2,20 @@
 
 No limit, seed or checker was changed for these. [Those of 0.5.0](failing-seeds-of-0.5.0.md) show other known causes.
 
+## Seeds at 56d0e4c8 and 90fa69bf
+
+Two of the seeds 129000 to 129999 fail at 56d0e4c8, and two of 128000 to 128999 at 90fa69bf. None has a wrong answer.
+
+- **129079 and 129187:** an ingestion that was in progress when all servers stopped completes 31 to 32 s after their start. That is the symptom of [H147](bug-H147-resent-first-step-of-an-upload.md). Its cause was not confirmed in these seeds.
+- **128110:** a merge waits for the 30 s of a full disk, as in H104.
+- **128223:** the [documented refusal](../docs/clocks.md) of a merge after a backward step of the clocks. So is 116163, the only failure among 116000 to 116999 at cd21a5b4.
+
 ## Seeds at db37ffee
 
 Two of the seeds 115000 to 115999 fail.
 
 - **115515:** an acknowledged write is lost. That is [L420](bug-L420-copy-counts-as-seal.md), and the seed passes at that commit with its fix.
-- **115198 has no verdict.** The linearizability search exceeds the 16 GiB of a seed, whose binary has no garbage collection. In a temporary build that ended each search after 3 million steps, only `row00005` was not accepted. It has no valid order if writes with an unknown outcome apply within 4 s, and the searches with 16 s and without a limit did not finish. A full disk stopped writes for 30 s, which could explain later ones, but that is unproven. A move also waited 30.29 s for that disk, as in [H104](bug-H104-full-rack-refuses-writes.md).
+- **115198 is linearizable, but has no verdict from the checker.** Its `delete_family` timed out at 10.53 s, and became visible 30 s later, during a full disk. The linearizability search exceeds the 16 GiB of a seed, whose binary has no garbage collection. In a temporary build that ended each search after 3 million steps, only `row00005` was not accepted. It has no valid order if writes with an unknown outcome apply within 4 s, and the searches with 16 s and without a limit did not finish. A move also waited 30.29 s for that disk, as in [H104](bug-H104-full-rack-refuses-writes.md).
 
 ## Earlier sweeps
 

@@ -1,10 +1,86 @@
-# The main job after sorted file 4, the event loop and the activation
+# The main job on the way to 0.6.0
 
-**Result.** At ten times the load, the new servers have about two fifths of 0.5.0's slow reads, and take a tenth less CPU. The targets are a tenth and a half. At the brief's load they have a fifth of the slow reads, and the longest read at a crash takes 18 ms.
+**Result.** At ten times the load, servers and clients together have an eighth of 0.5.0's slow reads, and a quarter of its calm p99s. The servers take a ninth less CPU, against a target of a half. At the brief's load they have a seventh of the slow reads, and the longest read at a crash takes 15 to 17 ms.
 
-Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC cores. No reply was wrong, no request failed, and no server was fenced falsely. In a run marked *, the host withheld 69 or 161 CPU-seconds, so the ratios above omit it.
+Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC cores. No reply was wrong, no request failed, and no server was fenced falsely. In a run marked *, the host withheld over 20 CPU-seconds. The machine differs between comparisons, and 0.5.0's own slow reads range from 78,000 to 162,000 without that mark, so only figures of one table compare.
 
 ## Ten times the load
+
+`regiondb bench --workload workloads/national-slice.json --tls`, each side with its own generator and client.
+
+| | 0.5.0 | 90fa69bf | Target |
+| --- | --- | --- | --- |
+| Slow reads of 10 million | 261,123*; 161,761; 109,613 | 26,200; 18,853; 20,067 | A tenth: missed |
+| Slow gets in the crash's second | | 14,051; 13,668; 8,566 | |
+| Calm read p99, ms | 12.9*; 9.9; 7.9 | 2.6; 1.9; 2.3 | A third: met |
+| Calm append p99, ms | 57*; 54; 40 | 11.6; 10.4; 11.3 | A third: met |
+| Longest read at the crash, ms | 363*; 407; 339 | 106; 131; 52 | A quarter: met in one run |
+| Server CPU for an operation, µs | 61*; 61; 61 | 54.5; 54.3; 54.0 | Half: missed |
+| Generator CPU for an operation, µs | 55*; 53; 53 | 51; 49; 49 | |
+| Peak resident memory, MiB | 7,938 to 8,138 | 6,347 to 6,565 | |
+
+0.5.0 was slower here than in [the earlier comparison](#after-sorted-file-4-the-event-loop-and-the-activation), against whose figures the read p99 would be about a half.
+
+**An earlier commit did better, on another machine.** e504dc7e had 16,263, 7,722 and 5,599 slow reads and 67, 41 and 42 ms at the crash, against 49,959, 31,185 and 16,437, and 168, 187 and 75 ms, for cd21a5b4. The main changes between those two are [the clients' work at a failover](crash-herd.md) and [the memtable](request-cpu.md). e504dc7e and 90fa69bf were not timed against each other, so a regression between them is not excluded.
+
+**A silent machine.** The same for 35 s, with a pause from second 20 to 30:
+
+| | 0.5.0 | ebdb67a0 | Target |
+| --- | --- | --- | --- |
+| Longest read, ms | 2,038*; 505; 447 | 198; 196; 122 | 100: missed |
+| Slow reads, with those of the return | 2,269,171*; 194,041; 179,696 | 30,770; 45,841; 21,002 | |
+
+**The floor of the CPU.** With `--echo`, the same rates and sizes cost 0.5.0's servers 38 to 40 µs, and those of 6ccb9b12 24.5 to 25.5. Half of 0.5.0's cost is 30.5 µs, so under this benchmark's generators the target leaves about 5 µs for all database work, which now takes 29.
+
+## The brief's load
+
+`regiondb bench --workload workloads/kobalt-tenth.json`, each side with its own generator and client.
+
+| | 0.5.0 | 6ccb9b12 | Target |
+| --- | --- | --- | --- |
+| Slow reads | 444; 150; 195 | 23; 32; 28 | A quarter: met |
+| Longest read at the crash, ms | 32; 30; 28 | 15; 17; 15 | 15: met in two runs |
+| Calm read p99, ms | 1.34; 0.98; 0.95 | 0.94; 0.88; 0.81 | |
+| Calm append p99, ms | 6.2; 4.7; 4.7 | 4.7; 4.6; 4.2 | |
+| Server cores | 4.05; 3.59; 3.72 | 3.85; 3.66; 3.47 | |
+
+## Writes of one server
+
+Closed loops on 4,000 TLS connections, in thousands a second; six trials of 2 s each.
+
+| Cores | 0.5.0 | 6ccb9b12 |
+| --- | --- | --- |
+| 1 | 32 to 42 | 40 to 51 |
+| 4 | 74 to 91 | 129 to 144 |
+| 8 | 78 to 91 | 187 to 220 |
+
+Eight cores give 55% of eight times one core, and 75% of twice four. The target of 80% is missed. They are 90% busy, so the loss is the cost of a write, which grows from 21 to 36 µs.
+
+## Overload and hot spots
+
+Four servers with one core each. Five scripts ran side by side on separate cores.
+
+| | cd21a5b4 | 56d0e4c8 |
+| --- | --- | --- |
+| Scans: capacity a second | 462; 462; 513 | 419; 421; 385 |
+| Goodput at twice that | 32; 41; 7 | 441; 444; 396 |
+| Goodput of batches at 1.5 times their capacity | 30%; 22%; 43% | 82%; 90%; 85% |
+| The gets' p99 beside them, ms; target 50 | 2,200; 1,316; 2,769 | 569; 377; 244 |
+| Regions on the server of a hot row | 8; 16; 16 | 1; 1; 1 |
+| Longest get meanwhile, ms | 70; 96; 175 | 795; 936; 1,006 |
+| Longest get at a crash with 8,000 regions a server, six runs, ms | 463 to 696 | 475 to 753 |
+
+The capacity for scans of unflushed rows is 9 to 25% lower, which is not traced. On a busy machine, three of five crashes with 8,000 regions fell back to the reassignment in batches, and took 2.1 to 3.4 s. That is not traced either.
+
+## What limits it now
+
+1. **The crash's second** has over half of the slow reads.
+2. **Collections** cause nearly all calm ones, in bursts of up to 3,500 reads and 40 ms. The largest come 13 to 17 s after the crash.
+3. **The CPU** is [spread over the kernel, the engine and the log](request-cpu.md), so no single change halves it.
+
+## After sorted file 4, the event loop and the activation
+
+### Ten times the load
 
 `regiondb bench --workload workloads/national-slice.json --tls --sample-final-scan 20`. Both sides had the generator of ee0f61da, through `--upgrade-from`, so the difference is the servers'.
 
@@ -21,7 +97,7 @@ Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC
 
 Sorted file 4 by itself (0c5117bb against 6f2649d6) halved the stored bytes, and raised the CPU from 60.0–60.3 to 61.5–61.7 µs. [The calm tail](calm-stalls.md#results) has the steps between. The loop and the activation were not timed by themselves on this machine.
 
-## The brief's load
+### The brief's load
 
 `regiondb bench --workload workloads/kobalt-tenth.json`, each side with its own generator and client.
 
@@ -32,8 +108,4 @@ Sorted file 4 by itself (0c5117bb against 6f2649d6) halved the stored bytes, and
 | Calm read p99, ms | 6.9*; 1.18; 1.18 | 0.91; 1.02; 0.93 | |
 | Server CPU for an operation, µs | 141*; 120; 119 | 117; 123; 114 | |
 
-## What limits it now
-
-1. **The crash's second has about four fifths of the slow reads.** Only about a third of those are of the failed server's regions, so the survivors and the generators delay the others. That is not traced.
-2. **Collections** cause nearly all calm ones, in bursts of 200 to 4,000 reads and up to 44 ms. The largest coincide with the flushes 5 to 10 s after the crash.
-3. **The CPU** is [spread over the sockets, the engine and routing](event-loops.md), so no single change halves it.
+With a paused server and a run of 30 s, the longest read took 90, 107 and 83 ms on 0.5.0, and 75, 78 and 73 at cd21a5b4.
