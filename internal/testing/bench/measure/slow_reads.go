@@ -12,6 +12,9 @@ const (
 	burstInterval = 10 * time.Millisecond
 	// A burst is attributed to a process that has minAttributedFraction of its reads.
 	minAttributedFraction = 0.8
+	// A generator with more groups than maxGroupCount reports none: its slow reads are continuous,
+	// as on a slow network, and those of all generators would not fit in the leader's memory.
+	maxGroupCount = 100_000
 )
 
 // SlowReadKey identifies the calm slow reads from one generator to one server that were
@@ -48,6 +51,9 @@ func (r *Recorder) groupSlowReads(grouping Grouping, generator string) SlowReads
 				}
 				key := SlowReadKey{at.Truncate(burstInterval), findServer(owners, sample), generator}
 				groups[key] = groups[key].addGroup(SlowReadGroup{1, latency})
+				if len(groups) > maxGroupCount {
+					return SlowReads{}
+				}
 			}
 		}
 	}

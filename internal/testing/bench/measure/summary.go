@@ -43,10 +43,11 @@ func isCalm(windows []Window, at time.Duration) bool {
 
 // Summary is the result of one trial, for one generator or accumulated over all.
 type Summary struct {
-	Operations []OperationSummary
-	Windows    []WindowSummary
-	Servers    map[string]*ServerSummary
-	SlowReads  SlowReads
+	Operations   []OperationSummary
+	Windows      []WindowSummary
+	Servers      map[string]*ServerSummary
+	SlowReads    SlowReads
+	LongestReads LongestReads
 	// Lag is the delay from the scheduled to the actual send time.
 	Lag Histogram
 	// Failures and Violations include the warm-up.
@@ -84,6 +85,7 @@ func (r *Recorder) Summarize(grouping Grouping, generator string) Summary {
 	windows := grouping.Windows
 	summary := Summary{Windows: make([]WindowSummary, len(windows)), Lag: r.lag.exportHistogram(), Failures: r.failures, Violations: r.violations}
 	summary.Servers, summary.SlowReads = r.summarizeServers(grouping), r.groupSlowReads(grouping, generator)
+	summary.LongestReads = r.findLongestReads(grouping.Owners, generator)
 	for index := range r.logs {
 		log := &r.logs[index]
 		summary.Operations = append(summary.Operations, log.summarizeSamples(r.duration, windows))
@@ -94,8 +96,10 @@ func (r *Recorder) Summarize(grouping Grouping, generator string) Summary {
 	return summary
 }
 
+func countSeconds(duration time.Duration) int { return int((duration + time.Second - 1) / time.Second) }
+
 func (l *operationLog) summarizeSamples(duration time.Duration, windows []Window) OperationSummary {
-	secondCount := int((duration + time.Second - 1) / time.Second)
+	secondCount := countSeconds(duration)
 	summary := OperationSummary{RowCount: l.rowCount, WrongCount: l.wrongCount, Seconds: make([]SecondSummary, secondCount)}
 	calm, seconds := newDenseHistogram(), make([]denseHistogram, secondCount)
 	for index := range seconds {
@@ -174,6 +178,7 @@ func (s *Summary) Accumulate(other *Summary) {
 		server.Accumulate(other.Servers[name])
 	}
 	maps.Copy(s.SlowReads, other.SlowReads)
+	maps.Copy(s.LongestReads, other.LongestReads)
 	s.Lag.Accumulate(other.Lag)
 	s.Failures.Accumulate(other.Failures)
 	s.Violations.Accumulate(other.Violations)

@@ -64,6 +64,7 @@ func Build(trial *Trial) *Report {
 		},
 	}
 	r.addOperations(trial)
+	r.Stalls = newStalls(trial.Summary.LongestReads)
 	r.addFaults(trial)
 	r.addServers(trial)
 	r.addBursts(trial)
@@ -129,6 +130,7 @@ func (r *Report) addFaults(trial *Trial) {
 			UnflushedLogMiB:       prior.UnflushedLogBytes / (1 << 20),
 			PriorServerCPUSeconds: trial.History.GetIncreases(0, start)[driver.CPUSeconds],
 			AffectedSlowReadCount: window.AffectedSlowReadCount,
+			StallMilliseconds:     r.Stalls.findLongest(start, end),
 
 			ReadUnavailableMilliseconds:   toMilliseconds(window.MaxReadLatency),
 			WriteUnavailableMilliseconds:  toMilliseconds(window.MaxWriteLatency),

@@ -23,8 +23,8 @@ func (r *Report) Print(output io.Writer) {
 		if subject == "" || workload.Action(fault.Action) == workload.RollingRestart {
 			subject = fmt.Sprintf("%d of %d", fault.CompletedCount, fault.Count)
 		}
-		fmt.Fprintf(output, "%s (%s) at %.1f s: longest read %.0f ms, longest write %.0f ms, unaffected read p99 %.2f ms, %d catalog requests\n",
-			fault.Action, subject, fault.AtSeconds, fault.ReadUnavailableMilliseconds, fault.WriteUnavailableMilliseconds,
+		fmt.Fprintf(output, "%s (%s) at %.1f s: longest read %.0f ms, stall %d ms, longest write %.0f ms, unaffected read p99 %.2f ms, %d catalog requests\n",
+			fault.Action, subject, fault.AtSeconds, fault.ReadUnavailableMilliseconds, fault.StallMilliseconds, fault.WriteUnavailableMilliseconds,
 			fault.UnaffectedReadP99Milliseconds, fault.CatalogRequestCount)
 		r.printMaintenance(output, &fault)
 		fault.Repair.printSummary(output)

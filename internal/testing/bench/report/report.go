@@ -37,6 +37,7 @@ type Report struct {
 	// Servers is in descending order of ExcessSlowReadCount.
 	Servers []Server `json:"servers"`
 	Bursts  Bursts   `json:"bursts"`
+	Stalls  Stalls   `json:"stalls"`
 
 	// CoordinatorClientRequestCount counts connections and writes from clients to a coordinator.
 	CoordinatorClientRequestCount int64 `json:"coordinator_client_request_count"`
@@ -124,6 +125,8 @@ type Fault struct {
 	UnaffectedReadP99Milliseconds float64 `json:"unaffected_read_p99_ms"`
 	// AffectedReadMaxMilliseconds leaves the stalls of other servers out of ReadUnavailableMilliseconds.
 	AffectedReadMaxMilliseconds float64 `json:"affected_read_max_ms"`
+	// StallMilliseconds is the longest stall of any server in the window.
+	StallMilliseconds int64 `json:"stall_ms"`
 	// AffectedReadRate is the rate of single-row reads on the faulted nodes.
 	AffectedReadRate float64 `json:"affected_read_rate"`
 	// CatalogRequestCount counts the route loads and polls that servers received in the window.
