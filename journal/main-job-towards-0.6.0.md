@@ -21,7 +21,7 @@ Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC
 
 0.5.0 was slower here than in [the earlier comparison](#after-sorted-file-4-the-event-loop-and-the-activation), against whose figures the read p99 would be about a half.
 
-**An earlier commit did better, on another machine.** e504dc7e had 16,263, 7,722 and 5,599 slow reads and 67, 41 and 42 ms at the crash, against 49,959, 31,185 and 16,437, and 168, 187 and 75 ms, for cd21a5b4. The main changes between those two are [the clients' work at a failover](crash-herd.md) and [the memtable](request-cpu.md). e504dc7e and 90fa69bf were not timed against each other, so a regression between them is not excluded.
+**An earlier commit did better, on another machine.** e504dc7e had 16,263, 7,722 and 5,599 slow reads and 67, 41 and 42 ms at the crash, against 49,959, 31,185 and 16,437, and 168, 187 and 75 ms, for cd21a5b4. The main changes between those two are [the clients' work at a failover](crash-herd.md) and [the memtable](request-cpu.md). Timed against each other, e504dc7e had 78,977, 24,879 and 22,502 slow reads and 122, 73 and 119 ms at the crash, and ab3b0656 had 25,428, 17,762 and 8,736, and 58, 58 and 52 ms. So that was the machine, and no regression.
 
 **A silent machine.** The same for 35 s, with a pause from second 20 to 30:
 
