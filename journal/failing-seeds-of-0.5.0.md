@@ -14,7 +14,7 @@ Three of the seeds 57001 to 58000 fail. No checker was changed for them.
 
 - **57042:** a merge is refused because a region's clock is in the future. Two of three coordinators' clocks were 146 s and 290 s behind, so cluster time had stepped back by 146 s. The refusal is [documented](../docs/clocks.md), and release 0.4.0 has it too. The load does not expect it, so such a seed still fails.
 - **57673:** a merge is refused for a hold of expiry that did not exist: its server had no cluster time yet. That is [B119](bug-B119-merge-before-cluster-time.md), and the seed passes at that commit with its fix.
-- **57950:** an ingestion takes 31.6 s, of which it waits 30 s for the memory of its own abandoned upload. That is [H147](bug-H147-resent-first-step-of-an-upload.md), which is open.
+- **57950:** an ingestion takes 31.6 s, of which it waits 30 s for the memory of its own abandoned upload. That is [H147](bug-H147-resent-first-step-of-an-upload.md).
 
 ## Other sweeps
 

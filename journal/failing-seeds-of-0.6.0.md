@@ -6,7 +6,7 @@ No limit, seed or checker was changed for these. [Those of 0.5.0](failing-seeds-
 
 Two of the seeds 129000 to 129999 fail at 56d0e4c8, and two of 128000 to 128999 at 90fa69bf. None has a wrong answer.
 
-- **129079 and 129187:** an ingestion that was in progress when all servers stopped completes 31 to 32 s after their start. That is the symptom of [H147](bug-H147-resent-first-step-of-an-upload.md). Its cause was not confirmed in these seeds.
+- **129079 and 129187:** an ingestion that was in progress when all servers stopped completes 31 to 32 s after their start. That is the symptom of [H147](bug-H147-resent-first-step-of-an-upload.md). In both, an upload without a second step reached its idle timeout, and both pass with the fix.
 - **128110:** a merge waits for the 30 s of a full disk, as in H104.
 - **128223:** the [documented refusal](../docs/clocks.md) of a merge after a backward step of the clocks. So is 116163, the only failure among 116000 to 116999 at cd21a5b4.
 

@@ -15,8 +15,13 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
-// uploadIdleTimeout frees the memory and the file of a client that has vanished.
-const uploadIdleTimeout = 30 * time.Second
+const (
+	// uploadIdleTimeout frees the memory and the file of a client that has vanished.
+	uploadIdleTimeout = 30 * time.Second
+	// An upload without a second step gives up its buffers after emptyUploadTimeout. Its
+	// client may have missed the reply with its id, and then cannot abort it.
+	emptyUploadTimeout = time.Second
+)
 
 // ingestService passes each step of an upload to that upload's goroutine.
 type ingestService struct {
@@ -34,16 +39,11 @@ func (s *Server) serveIngestion(port *rpc.Server) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	s.addCleanup(endLifetime)
 	service := &ingestService{server: s, lifetime: lifetime}
-	port.Handle(rpc.MethodIngest, s.limitRate(func(call *rpc.Call) {
-		disconnected := call.GetConnectionContext().Done()
-		enqueueStep(s, call, func(from caller, payload []byte, next *uploadStep) {
-			service.serveStep(from, payload, next, disconnected)
-		})
-	}))
+	port.Handle(rpc.MethodIngest, s.limitRate(func(call *rpc.Call) { enqueueStep(s, call, service.serveStep) }))
 	s.serveTransfers(port)
 }
 
-func (s *ingestService) serveStep(from caller, payload []byte, next *uploadStep, disconnected <-chan struct{}) {
+func (s *ingestService) serveStep(from caller, payload []byte, next *uploadStep) {
 	from.account.Charge(1 + len(payload)/usage.OperationBytes)
 	request := &next.request
 	if err := request.Decode(payload); err != nil {
@@ -59,7 +59,7 @@ func (s *ingestService) serveStep(from caller, payload []byte, next *uploadStep,
 	case err != nil:
 		next.responder.ReplyError(err)
 	case request.Step == clientrpc.IngestBegin:
-		s.runUpload(owned, next, disconnected)
+		s.runUpload(owned, next)
 	case s.uploads.deliverStep(sessionKey{owned, request.UploadID}, next):
 	// The upload has ended, here or with an earlier owner, so its outcome is final.
 	case request.Step == clientrpc.IngestCommit:
@@ -76,7 +76,7 @@ func (s *ingestService) serveStep(from caller, payload []byte, next *uploadStep,
 }
 
 // runUpload returns when the upload that begin starts has ended.
-func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconnected <-chan struct{}) {
+func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 	ingestion, err := owned.BeginIngestion(s.lifetime)
 	if err != nil {
 		begin.responder.ReplyError(translateError(err))
@@ -99,7 +99,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconn
 		return
 	}
 	defer s.server.beginBurst()() // Paced uploads wake at one timer tick, and would occupy both calm processors.
-	started := &upload{ingestion: ingestion, disconnected: disconnected}
+	started := &upload{ingestion: ingestion, emptyExpiry: time.After(emptyUploadTimeout)}
 	closeSession := s.uploads.openSession(sessionKey{owned, ingestion.UploadID}, &started.session)
 	reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: ingestion.UploadID, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey}
 	reply.Reason = string(binary.AppendVarint(nil, ingestion.ClockRepairMark))
@@ -151,9 +151,8 @@ type upload struct {
 	session[clientrpc.IngestRequest]
 	ingestion *region.Ingestion
 	lastIndex uint64
-	// disconnected ends with the connection that began the upload, and is nil after the next
-	// step. Until then the client may lack the upload's id, and could not abort it.
-	disconnected <-chan struct{}
+	// emptyExpiry is nil after the second step.
+	emptyExpiry <-chan time.Time
 	// key is nil, or that of the next mutation of the current step.
 	key      []byte
 	mutation row.Mutation
@@ -185,7 +184,7 @@ func (u *upload) ReadMutation() (_ *row.Mutation, err error) {
 	return &u.mutation, nil
 }
 
-// receiveStep answers the current step and waits for another.
+// receiveStep answers the current step and waits for another, or for emptyExpiry.
 func (u *upload) receiveStep() error {
 	if u.current != nil {
 		reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, Timestamp: u.ingestion.AdvanceReceiptTimestamp()}
@@ -196,9 +195,10 @@ func (u *upload) receiveStep() error {
 	}
 	select {
 	case u.current = <-u.steps:
-		u.disconnected = nil
-	case <-u.disconnected:
-		return region.ErrIngestionAborted
+		u.emptyExpiry = nil
+	case <-u.emptyExpiry:
+		u.ingestion.ReleaseBuffers()
+		return nil
 	case <-u.ingestion.Done():
 		return region.ErrClosed
 	case <-time.After(uploadIdleTimeout):
@@ -214,5 +214,5 @@ func (u *upload) receiveStep() error {
 	default:
 		return fmt.Errorf("upload step has index=%d, expected %d: %w", index, u.lastIndex+1, row.ErrInvalid)
 	}
-	return nil
+	return u.ingestion.ReserveBuffers()
 }

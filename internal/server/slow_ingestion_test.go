@@ -2,11 +2,11 @@ package server_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,13 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestSlowIngestionsDelayNoOtherIngestion(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 42 << 20 }}
 	runCluster(t, options, func(t *testing.T, f *fixture) {
 		var slowIngestions sync.WaitGroup
@@ -40,14 +39,12 @@ func TestSlowIngestionsDelayNoOtherIngestion(t *testing.T) {
 		defer cancel()
 		err := f.table.Ingest(ctx, newRun(newPut("small", "v")))
 		slowIngestions.Wait()
-		openbug.RequireCorrect(t, !errors.Is(err, context.DeadlineExceeded), "an ingestion of one row waited for 30 s: %v", err)
 		require.NoError(t, err)
 	})
 }
 
 // A new route makes the client cancel its first step and resend it on the same connection. Both attempts then arrive.
 func TestResentFirstStepOfAnUploadDelaysNoIngestion(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 8 << 20 }}
 	runCluster(t, options, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.table.Ingest(t.Context(), newRun(newPut("a", "v"))))
@@ -67,7 +64,27 @@ func TestResentFirstStepOfAnUploadDelaysNoIngestion(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		f.Fabric.SetLinkDelay(memcluster.ClientHost, owner, 0, 0)
 		ingestion.Wait()
-		elapsed := time.Since(startTime)
-		openbug.RequireCorrect(t, elapsed < 30*time.Second, "an ingestion of one row took %v", elapsed)
+		require.Less(t, time.Since(startTime), 15*time.Second)
+	})
+}
+
+func TestLateRowsOfAnUploadWaitForItsBuffers(t *testing.T) {
+	options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 8 << 20 }}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		lateCommit, otherCommit := f.beginUpload(encodeReplacements("row100")), f.beginUpload(nil)
+		_, err := f.sendIngestStep(clientrpc.IngestRequest{Step: clientrpc.IngestRows, UploadID: otherCommit.UploadID, Index: 1, Rows: encodeReplacements("row101")})
+		require.NoError(t, err)
+		var isCommitted atomic.Bool
+		var commit sync.WaitGroup
+		commit.Go(func() {
+			reply, err := f.sendIngestStep(lateCommit)
+			isCommitted.Store(err == nil && reply.State == clientrpc.UploadCommitted)
+		})
+		time.Sleep(3 * time.Second)
+		require.False(t, isCommitted.Load(), "the engine has memory for one upload")
+		otherCommit.Index++
+		f.requireUploadState(otherCommit, clientrpc.UploadCommitted)
+		commit.Wait()
+		require.True(t, isCommitted.Load())
 	})
 }

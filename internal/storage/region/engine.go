@@ -81,6 +81,8 @@ type Engine struct {
 	schemaCompactionSlots, schemaChangeSlots cancelableLock
 
 	memory memoryLedger
+	// ingestionWaiterSlot is held by the first ingestion that waits for memory.
+	ingestionWaiterSlot chan struct{}
 	// largestRecordBytes covers the time since the memtables were last below flushPercent.
 	largestRecordBytes atomic.Int64
 	largeCellsMemory   *semaphore.Weighted
@@ -108,7 +110,7 @@ func NewEngine(config Config) *Engine {
 	config.Budget = cmp.Or(config.Budget, admission.NewBudget(config.MemoryBytes))
 	config.Background = cmp.Or(config.Background, background.NewBudget(0))
 	e := &Engine{config: config, startTime: time.Now(), cache: blockcache.New(config.MemoryBytes), wakeups: make(chan struct{}, 1)}
-	e.memory.totalBytes = config.MemoryBytes
+	e.memory.totalBytes, e.ingestionWaiterSlot = config.MemoryBytes, make(chan struct{}, 1)
 	e.results = dedup.ResultStore{CachedBytes: &e.memory.results, TableBytes: &e.memory.requestIDs, CapacityBytes: e.memory.getShareBytes(resultPercent)}
 	e.feedSignals, e.clockRequests = make(chan struct{}, 1), make(chan *Region, maxClockRequestCount)
 	e.schemaCompactionSlots, e.schemaChangeSlots = make(cancelableLock, maxSchemaCompactionCount), make(cancelableLock, maxSchemaChangeCount)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
@@ -16,16 +17,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
 )
 
-const (
-	// An open ingestion holds these buffers, besides its index and filters.
-	ingestionBufferBytes = 4 << 20
-	// When a server's ingestions hold these shares of their limit, no other
-	// begins, then they are asked to commit, and then they are aborted.
-	ingestionBeginPercent, ingestionCommitPercent, ingestionAbortPercent = 60, 80, 100
-	// maxIngestedFileCount is the number of unmerged files at which a region's ingestions wait for its
-	// compactions. Each one adds a file, and stores the whole manifest again.
-	maxIngestedFileCount = 80
-)
+// maxIngestedFileCount is the number of unmerged files at which a region's ingestions wait for its
+// compactions. Each one adds a file, and stores the whole manifest again.
+const maxIngestedFileCount = 80
 
 // ErrIngestionAborted means that an ingestion has applied nothing and never will. A
 // new one with the same rows may succeed.
@@ -69,23 +63,28 @@ type Ingestion struct {
 	isTimestampPersistent bool
 	// receiptTimestamp is the last result of AdvanceReceiptTimestamp.
 	receiptTimestamp int64
+	// admissionTime is when the ingestion got its buffers, or zero after ReleaseBuffers.
+	admissionTime time.Time
 }
 
 // BeginIngestion starts a file whose cells without a timestamp get the current one, so
 // they replace no write that is acknowledged later. The caller must Release the result.
 func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
+	waitContext, cancel := context.WithTimeout(ctx, ingestionMemoryTimeout)
+	defer cancel()
+	memory, err := r.engine.reserveIngestionBuffers(waitContext)
+	if err != nil {
+		return nil, fmt.Errorf("ingest into region %d: other ingestions hold %d bytes: %w", r.id, r.engine.memory.ingestions.Load(), ErrOverloaded)
+	}
 	begun, manifest, err := r.newIngestion()
 	if err != nil {
+		memory.releaseAll()
 		return nil, err
 	}
 	ctx, begun.cancel = syncutil.LinkContexts(ctx, r.lifetime)
 	begun.job = r.engine.newJob(ctx, r.keys, manifest, pb.FilePurpose_FILE_PURPOSE_BULK)
 	begun.sink = begun.job.newRowSink(manifest.Schema, &r.engine.memory.ingestions, ingestionBufferBytes)
-	begun.sink.chargeBuffers()
-	if begun.exceedsMemory(ingestionBeginPercent, 0) {
-		begun.Release()
-		return nil, fmt.Errorf("ingest into region %d: other ingestions hold %d bytes: %w", r.id, r.engine.memory.ingestions.Load(), ErrOverloaded)
-	}
+	begun.sink.memory, begun.admissionTime = memory, time.Now()
 	if err := r.reserveTimestamp(ctx, begun.beginTime); err != nil {
 		begun.Release()
 		return nil, fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrUnavailable)
@@ -107,13 +106,6 @@ func (r *Region) newIngestion() (*Ingestion, *pb.Manifest, error) {
 	}
 	begun := &Ingestion{UploadID: rand.Uint64(), ClockRepairMark: manifest.ClockRepairMark, region: r, schema: manifest.Schema, beginTime: now, cellTimestamp: now.CellTimestamp}
 	return begun, manifest, begun.pinFutureCells()
-}
-
-// exceedsMemory reports whether the server's ingestions hold over limitPercent of their limit
-// plus exemptBytes. The buffers of one are always exempt, so that it can run on any server.
-func (i *Ingestion) exceedsMemory(limitPercent, exemptBytes int64) bool {
-	memory := &i.region.engine.memory
-	return memory.ingestions.Load() > memory.getIngestionLimitBytes(limitPercent)+ingestionBufferBytes+exemptBytes
 }
 
 // GetTimestamp returns the timestamp of the cells that have none of their own.
@@ -172,11 +164,6 @@ func (r *Region) logTimeFrom(minTimestamp int64) (isLogged bool, _ error) {
 		}
 	}
 	return r.clock.GetLastTime().Timestamp >= minTimestamp, nil
-}
-
-// ShouldCommit reports whether more rows risk an abort for lack of memory.
-func (i *Ingestion) ShouldCommit() bool {
-	return i.exceedsMemory(ingestionCommitPercent, 0)
 }
 
 // Done is closed when the ingestion can no longer commit.
