@@ -140,7 +140,7 @@ func init() {
 	for name, signal := range map[string]func(*connection){
 		"pg_cancel_backend": (*connection).cancelQuery, "pg_terminate_backend": func(target *connection) { target.terminate() },
 	} {
-		function.Define(name, value.Boolean, func(evaluation *value.Context, arguments []value.Value) value.Value {
+		call := func(evaluation *value.Context, arguments []value.Value) value.Value {
 			c := getConnection(evaluation)
 			target := c.server.findSession(uint32(arguments[0].GetInteger()))
 			if target != nil && !c.mayControl(target) {
@@ -149,6 +149,7 @@ func init() {
 				signal(target)
 			}
 			return value.NewBoolean(target != nil)
-		}, value.Int4)
+		}
+		function.Register(function.Function{Name: name, Parameters: []*value.Type{value.Int4}, Result: value.Boolean, HasSideEffect: true, Call: call})
 	}
 }

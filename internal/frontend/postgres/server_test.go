@@ -124,6 +124,12 @@ func TestQueriesAreListedCanceledAndLogged(t *testing.T) {
 		}
 		require.Equal(t, "57014", <-result)
 
+		for query, expected := range map[string]string{
+			"SELECT pg_terminate_backend(%d) WHERE false": "", "EXPLAIN SELECT pg_terminate_backend(%d)": "Rows of VALUES", "SELECT CASE WHEN false THEN pg_terminate_backend(%d) END": "",
+			"SELECT FROM pg_stat_activity WHERE pg_terminate_backend(pid) AND pid <> %d": "0A000",
+		} {
+			require.Equal(t, expected, runQuery(admin, fmt.Sprintf(query, billing.PID())))
+		}
 		require.Equal(t, "1", runQuery(billing, "SELECT 1"))
 		require.Equal(t, "t|f", runQuery(admin, fmt.Sprintf("SELECT pg_terminate_backend(%d), pg_cancel_backend(0)", billing.PID())))
 		require.NotEqual(t, "1", runQuery(billing, "SELECT 1"))

@@ -32,7 +32,7 @@ func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
 	if name == "count" && tree.AggStar {
 		arguments = append(arguments, newLiteral(value.Boolean, value.NewBoolean(true)))
 	} else if name == "count" && len(arguments) == 1 {
-		arguments[0] = b.resolveUnknown(arguments[0])
+		arguments[0] = b.resolveUnknown(requireTyped(arguments[0]))
 	}
 	if tree.AggWithinGroup {
 		arguments = append(arguments, order.expressions...)
@@ -49,7 +49,12 @@ func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
 		return b.addSetCall(s.calls, &resolved)
 	}
 	if resolved.function.Call != nil {
-		return b.buildExpression(resolved)
+		bound := b.buildExpression(resolved)
+		if resolved.function.HasSideEffect { // Elsewhere a plan may skip it, or evaluate it before a condition.
+			refuseIf(!s.allowsWindows || b.depth > 3, name+" outside the outermost select list")
+			bound.isConstant, bound.isLiteral = false, false
+		}
+		return bound
 	}
 	call := &aggregateCall{function: resolved.function, arguments: resolved.arguments, filter: filter, isDistinct: tree.AggDistinct, order: order}
 	b.addLiterals(call.arguments...)
@@ -119,7 +124,7 @@ func (c *selectCalls) resolveWindow(definition *ast.WindowDef) *ast.WindowDef {
 	}
 	c.usedWindowNames[definition.Refname] = true
 	hasFrame := definition.FrameOptions&ast.FRAMEOPTION_NONDEFAULT != 0
-	if definition.PartitionClause == nil && definition.OrderClause == nil && !hasFrame {
+	if definition.PartitionClause == nil && definition.OrderClause == nil && !hasFrame && definition.Name == "" {
 		return named
 	}
 	if definition.PartitionClause != nil || definition.OrderClause != nil && named.OrderClause != nil || named.FrameOptions&ast.FRAMEOPTION_NONDEFAULT != 0 {

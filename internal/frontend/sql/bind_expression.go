@@ -22,7 +22,11 @@ type binder struct {
 	context *value.Context
 	session *Session
 	// parameters holds the slot of each $n. A type is Unknown until a use decides it.
-	parameters     []*expression
+	parameters []*expression
+	// operands is a stack of the expressions that the nodes in progress have bound.
+	operands []*expression
+	// rowKeys maps the slot of a table's column to the columns of that table's key.
+	rowKeys        map[int][]*expression
 	tables         []table
 	reloadsSchemas bool
 	depth          int
@@ -42,6 +46,37 @@ func (b *binder) bindExpressions(s *scope, trees []ast.Node) []*expression {
 
 func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 	defer b.enterLevel()()
+	base := len(b.operands)
+	bound := b.bindNode(s, tree)
+	if name := getExpandedName(tree, b.operands[base:]); name != "" {
+		marked := *bound
+		marked.written = &expression{operation: callOperation, function: &function.Function{Name: name}, arguments: slices.Clone(b.operands[base:])}
+		bound, marked.isSubqueryColumn = &marked, false
+	}
+	b.operands = append(b.operands[:base], bound)
+	return bound
+}
+
+// getExpandedName names a construct that PostgreSQL tells from the operations that it is expanded to. Otherwise it returns "".
+func getExpandedName(tree ast.Node, operands []*expression) string {
+	switch tree := tree.(type) {
+	case *ast.NullTest:
+		return fmt.Sprint("null test ", tree.Nulltesttype)
+	case *ast.BooleanTest:
+		return fmt.Sprint("boolean test ", tree.Booltesttype)
+	case *ast.CollateClause:
+		return "collate " + getSystemName(tree.Collname)
+	case *ast.CaseExpr:
+		return fmt.Sprint("case ", tree.Arg == nil)
+	case *ast.A_Expr:
+		if tree.Kind != ast.AEXPR_OP || len(operands) == 2 && function.AreDifferentIntegers(operands[0].resultType, operands[1].resultType) {
+			return fmt.Sprint(tree.Kind, getSystemName(tree.Name))
+		}
+	}
+	return ""
+}
+
+func (b *binder) bindNode(s *scope, tree ast.Node) *expression {
 	switch tree := tree.(type) {
 	case *ast.ParenExpr:
 		return b.bindExpression(s, tree.Expr)
@@ -77,7 +112,7 @@ func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 	case *ast.BoolExpr:
 		return b.bindConnective(s, tree)
 	case *ast.NullTest:
-		return b.negateIf(tree.Nulltesttype == ast.IS_NOT_NULL, b.newCondition(isNullOperation, b.bindExpression(s, tree.Arg)))
+		return b.negateIf(tree.Nulltesttype == ast.IS_NOT_NULL, b.newCondition(isNullOperation, requireTyped(b.bindExpression(s, tree.Arg))))
 	case *ast.BooleanTest:
 		return b.bindBooleanTest(s, tree)
 	case *ast.CaseExpr:
@@ -164,7 +199,7 @@ func (b *binder) castTo(e *expression, target *value.Type) *expression {
 	case e.resultType == target:
 		return e
 	case target == function.AnyFormatted:
-		e = b.resolveUnknown(e)
+		e = b.resolveUnknown(requireTyped(e))
 		return b.newCall(function.NewFormatter(e.resultType), e)
 	case e.resultType != value.Unknown:
 		return b.newCall(function.FindCast(e.resultType, target), e)
@@ -185,6 +220,14 @@ func (b *binder) castTo(e *expression, target *value.Type) *expression {
 func (b *binder) resolveUnknown(e *expression) *expression {
 	if e.resultType == value.Unknown {
 		return b.castTo(e, value.Text)
+	}
+	return e
+}
+
+// requireTyped returns e, unless it is a parameter whose type no use has decided.
+func requireTyped(e *expression) *expression {
+	if e.operation == slotOperation && e.resultType == value.Unknown {
+		panic(value.Errorf(value.IndeterminateDatatype, "could not determine data type of parameter %s", e.name))
 	}
 	return e
 }

@@ -30,7 +30,11 @@ func (b *binder) bindFromItem(s, lateral *scope, tree ast.Node) relation {
 	defer b.enterLevel()()
 	switch tree := removeParentheses(tree).(type) {
 	case *ast.RangeVar:
-		return applyAlias(b.bindTableName(s, tree), tree.RelName, tree.Alias)
+		table, schemaName := b.bindTableName(s, tree)
+		if table = applyAlias(table, tree.RelName, tree.Alias); tree.Alias == nil && schemaName != "" {
+			table.tables[schemaName+"."+tree.RelName] = table.columns
+		}
+		return table
 	case *ast.RangeSubselect:
 		if tree.Lateral {
 			s = lateral
@@ -94,24 +98,24 @@ func describeColumns(columns []namedExpression) []Column {
 	return mapSlice(columns, func(column namedExpression) Column { return Column{column.name, column.expression.resultType} })
 }
 
-func (b *binder) bindTableName(s *scope, tree *ast.RangeVar) relation {
+func (b *binder) bindTableName(s *scope, tree *ast.RangeVar) (_ relation, schemaName string) {
 	refuseIf(tree.CatalogName != "", "a table that is qualified by a database")
 	for ; s != nil && tree.SchemaName == ""; s = s.parent {
 		if common := s.commonTables[tree.RelName]; common != nil {
-			return b.bindCommonTableUse(common)
+			return b.bindCommonTableUse(common), ""
 		}
 	}
 	if b.session.options.FindRelation != nil {
 		if virtual := b.session.options.FindRelation(tree.SchemaName, tree.RelName); virtual != nil {
 			r := relation{columns: b.newColumns(virtual.Columns)}
 			r.plan = &rowsNode{name: tree.RelName, outputs: r.getExpressions(), listRows: func(x *execution) [][]value.Value { return virtual.ListRows(&x.Context) }}
-			return r
+			return r, cmp.Or(tree.SchemaName, "pg_catalog")
 		}
 	}
 	if tree.SchemaName != "" && tree.SchemaName != "public" {
 		panic(value.Errorf(value.UndefinedTable, "relation %q does not exist", tree.SchemaName+"."+tree.RelName))
 	}
-	return b.bindTable(tree.RelName)
+	return b.bindTable(tree.RelName), "public"
 }
 
 func (b *binder) bindFunctionScan(s *scope, tree *ast.RangeFunction) relation {
@@ -162,6 +166,11 @@ func (b *binder) bindJoin(s, lateral *scope, left relation, tree *ast.JoinExpr) 
 		join.conditions = splitConjunction(b.bindCondition(&scope{relation: joined, parent: s}, "JOIN/ON", tree.Quals))
 	} else if tree.UsingClause != nil {
 		joined.columns = b.bindUsing(join, left.columns, right.columns, getNames(tree.UsingClause))
+	}
+	if tree.Jointype == ast.JOIN_FULL && slices.ContainsFunc(join.conditions, func(condition *expression) bool { return !condition.isLiteral }) {
+		keyed := joinNode{conditions: slices.Clone(join.conditions)}
+		keyed.extractKeys([2]slotSet{left.plan.listSlots(), right.plan.listSlots()})
+		refuseIf(keyed.keys[0] == nil, "a FULL JOIN without an equality between its sides")
 	}
 	if len(captured.arguments) > 0 {
 		refuseIf(join.isPreserved[1], "a RIGHT or FULL join with a lateral reference")

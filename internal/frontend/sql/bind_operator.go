@@ -13,13 +13,13 @@ import (
 const sortName = "sort array"
 
 var negatedOperators = map[string]string{
-	"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">", "~~": "!~~", "!~~": "~~", "~~*": "!~~*", "!~~*": "~~*", "~": "!~", "!~": "~",
+	"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">", "~~": "!~~", "!~~": "~~", "~~*": "!~~*", "!~~*": "~~*", "~": "!~", "!~": "~", "~*": "!~*", "!~*": "~*",
 }
 
 // sampledArguments lists the functions that refuse some units, zones, formats or patterns. Each is first called
 // with a sample for the argument that comes from the rows, so that the refusal precedes every row.
 var (
-	sampledArguments = map[string]int{"date_trunc": 1, "extract": 1, "date_part": 1, "timezone": 1, "date_bin": 1, "to_char": 0, "~": 0, "!~": 0, "^": 0, "power": 0, "pow": 0}
+	sampledArguments = map[string]int{"date_trunc": 1, "extract": 1, "date_part": 1, "timezone": 1, "date_bin": 1, "to_char": 0, "~": 0, "!~": 0, "~*": 0, "!~*": 0, "^": 0, "power": 0, "pow": 0}
 	samples          = map[byte]value.Value{
 		value.DatetimeCategory: value.NewInteger(0), value.TimespanCategory: value.NewInterval(value.Interval{}), value.NumericCategory: value.NewFloat(1), value.StringCategory: value.NewText(""),
 	}

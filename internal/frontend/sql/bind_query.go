@@ -1,9 +1,11 @@
 package sql
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
 
@@ -203,7 +205,7 @@ func (b *binder) bindClause(s *scope, name string, tree ast.Node) []*expression 
 
 // newGroupReader returns a function that rewrites an expression over the rows into one over the groups.
 func (b *binder) newGroupReader(group *aggregateNode, s *scope) func(*expression) *expression {
-	calls := s.calls
+	calls, keyCount := s.calls, len(group.keys)
 	for slot := range (slotSet{}).addReads(group.keys...) {
 		isResult := func(call *aggregateCall) bool { return call.result.slot == slot }
 		if slices.ContainsFunc(calls.aggregates, isResult) {
@@ -216,25 +218,31 @@ func (b *binder) newGroupReader(group *aggregateNode, s *scope) func(*expression
 		}
 	}
 	return func(e *expression) *expression {
-		b.checkGrouping(e, group.keys, s)
+		b.checkGrouping(e, group, keyCount, s)
 		return b.substituteExpressions([]*expression{e}, group.keys, group.keyOutputs)[0]
 	}
 }
 
-// checkGrouping fails if e, which may be nil, reads a column of s outside keys.
-func (b *binder) checkGrouping(e *expression, keys []*expression, s *scope) {
-	if b.countWork(1 + len(keys)/16); e == nil || findAsWritten(keys, e) >= 0 {
+// checkGrouping fails if e, which may be nil, reads a column of s outside the first keyCount keys of group.
+// A column of a table whose whole key is among them becomes a further key.
+func (b *binder) checkGrouping(e *expression, group *aggregateNode, keyCount int, s *scope) {
+	isMissing := func(key *expression) bool { return findAsWritten(group.keys[:keyCount], key) < 0 }
+	if b.countWork(1 + len(group.keys)/16); e == nil || !isMissing(e) {
 		return
 	}
-	if e.isSubqueryColumn || e.operation == slotOperation && s.calls.inputSlots[e.slot] {
+	switch rowKey := b.rowKeys[e.slot]; {
+	case !e.isSubqueryColumn && (e.written != nil || e.operation != slotOperation || !s.calls.inputSlots[e.slot]):
+		for _, argument := range cmp.Or(e.written, e).arguments {
+			b.checkGrouping(argument, group, keyCount, s)
+		}
+	case e.isSubqueryColumn || rowKey == nil || slices.ContainsFunc(rowKey, isMissing):
 		name := e.name
 		if index := slices.Index(s.getExpressions(), e); index >= 0 {
 			name = s.columns[index].name
 		}
 		panic(value.Errorf(value.GroupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", name))
-	}
-	for _, argument := range e.arguments {
-		b.checkGrouping(argument, keys, s)
+	case findExpression(group.keys, e) < 0:
+		group.keys, group.keyOutputs = append(group.keys, e), append(group.keyOutputs, b.newSlot(e.name, e.resultType))
 	}
 }
 
@@ -243,7 +251,7 @@ func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpre
 		target := item.(*ast.ResTarget)
 		if reference, isReference := target.Val.(*ast.ColumnRef); isReference {
 			if _, isStar := reference.Fields.Items[reference.Fields.Len()-1].(*ast.A_Star); isStar {
-				columns = append(columns, expandStar(s, getNames(ast.NewNodeList(reference.Fields.Items[:reference.Fields.Len()-1]...)))...)
+				columns = append(columns, expandStar(s, strings.Join(getNames(ast.NewNodeList(reference.Fields.Items[:reference.Fields.Len()-1]...)), "."))...)
 				checkColumnCount(len(columns))
 				continue
 			}
@@ -260,17 +268,16 @@ func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpre
 	return columns
 }
 
-func expandStar(s *scope, qualifiers []string) []namedExpression {
-	refuseIf(len(qualifiers) > 1, "* that is qualified by a schema")
+func expandStar(s *scope, tableName string) []namedExpression {
 	switch {
 	case s.tables == nil:
 		panic(value.Errorf(value.SyntaxError, "SELECT * with no tables specified is not valid"))
-	case len(qualifiers) == 0:
+	case tableName == "":
 		return s.columns
-	case s.tables[qualifiers[0]] == nil:
-		panic(value.Errorf(value.UndefinedTable, "missing FROM-clause entry for table %q", qualifiers[0]))
+	case s.tables[tableName] == nil:
+		panic(value.Errorf(value.UndefinedTable, "missing FROM-clause entry for table %q", tableName))
 	}
-	return s.tables[qualifiers[0]]
+	return s.tables[tableName]
 }
 
 // getBareName returns "" unless tree is a name without a qualifier.

@@ -2,7 +2,9 @@ package sql
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -165,15 +167,21 @@ func TestPreparedStatementFollowsTheSchema(t *testing.T) {
 	})
 }
 
-func TestSumOfDoublesFailsOnOverflow(t *testing.T) {
+func TestSumOfDoublesFailsOnlyOnOverflow(t *testing.T) {
 	readings := generateTables(1)["readings"]
-	readings.writes = readings.writes[:2]
-	for _, write := range readings.writes {
-		write.row[readings.schema.FindColumn("volts")] = schema.NewDouble(1e308)
+	readings.writes = slices.DeleteFunc(readings.writes, func(write testWrite) bool { return write.row == nil })[:6]
+	for index, volts := range []float64{1e308, 1e308, 1, math.Inf(1), 2, math.Inf(-1)} {
+		readings.writes[index].row[readings.schema.FindColumn("volts")] = schema.NewDouble(volts)
 	}
 	runCluster(t, 1, map[string]*testTable{"readings": readings}, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
 		for _, session.disablesPushdown = range []bool{false, true} {
-			require.Equal(t, value.NumericValueOutOfRange, runQuery(t.Context(), session, "SELECT sum(volts) FROM readings").errorCode)
+			for condition, expected := range map[string]string{
+				"true": "22003[]", "volts < 'Infinity' AND volts > 0": "22003[]", "volts <> 1e308": "[NaN|NaN]",
+				"volts <> 1e308 AND volts > 0": "[Infinity|Infinity]", "volts < 3": "[-Infinity|-Infinity]",
+			} {
+				actual := runQuery(t.Context(), session, "SELECT sum(volts), avg(volts) FROM readings WHERE "+condition)
+				require.Equal(t, expected, actual.errorCode+fmt.Sprint(actual.rows), condition)
+			}
 		}
 	})
 }

@@ -97,6 +97,10 @@ func (b *binder) bindTable(name string) relation {
 	}
 	r := relation{columns: b.newColumns(mapSlice(found.Columns, func(column schema.Column) Column { return Column{column.Name, value.ColumnTypes[column.Type]} }))}
 	columns := r.getExpressions()
+	rowKey := mapSlice(found.KeyParts, func(part schema.KeyPart) *expression { return columns[part.Column] })
+	for _, column := range columns {
+		b.rowKeys[column.slot] = rowKey
+	}
 	r.plan = &scanNode{table: table{database, name, found}, columns: columns, columnSlots: slotSet{}.addReads(columns...), disablesPushdown: b.session.disablesPushdown}
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -69,8 +70,9 @@ func loadPostgres(t *testing.T, connection *pgconn.PgConn, tables map[string]*te
 				return "'" + field.String() + "'"
 			}), ",")
 		})
-		_, err := connection.Exec(t.Context(), fmt.Sprintf("DROP TABLE IF EXISTS %[1]s; CREATE TABLE %[1]s (%s); INSERT INTO %[1]s VALUES (%[3]s); ANALYZE %[1]s",
-			name, strings.ReplaceAll(table.schema.Definition.Columns, " binary", ""), strings.Join(rows, "),("))).ReadAll()
+		keyNames := mapSlice(table.schema.KeyParts, func(part schema.KeyPart) string { return table.schema.Columns[part.Column].Name })
+		_, err := connection.Exec(t.Context(), fmt.Sprintf("DROP TABLE IF EXISTS %[1]s; CREATE TABLE %[1]s (%s, PRIMARY KEY (%s)); INSERT INTO %[1]s VALUES (%[4]s); ANALYZE %[1]s",
+			name, strings.ReplaceAll(table.schema.Definition.Columns, " binary", ""), strings.Join(keyNames, ","), strings.Join(rows, "),("))).ReadAll()
 		require.NoError(t, err)
 	}
 }
@@ -154,4 +156,23 @@ func TestEvaluatorEqualsPostgres(t *testing.T) {
 	runSeeds(t, 2000, func(t *testing.T, _ uint64, tables map[string]*testTable, cases []testCase) {
 		checkCases(t, newMemorySession(Options{}, tables), cases)
 	})
+}
+
+func TestRegularExpressionsEqualPostgres(t *testing.T) {
+	t.Parallel()
+	connection, session, random := postgrestest.Start(t), newMemorySession(Options{}, nil), rand.New(rand.NewPCG(*firstSeed, 5))
+	tokens := strings.Fields(`a a b c K k ä 1 0 , - - . ^ $ | ( ) ( ) (?: [ ] [ ] [^ [a-c] [[:alpha:]] [:upper:] [:x:] : = * + ? { } {2} {1,} {0,2} {2,1} {01} \ \d \W \s \S \b \. \\ \- _`)
+	matchCount := 0
+	for range 3000 * *seedCount {
+		pattern := ""
+		for range 1 + random.IntN(6) {
+			pattern += pickItem(random, tokens...)
+		}
+		text := "SELECT t " + pickItem(random, "~", "~*") + " $1 FROM unnest(ARRAY['', 'a', 'aab', 'A-c', 'K', '\u212a', 'ä1', 'Ä', '{]}', 'a\nb', '\v', '\\.^', ':,_']) t"
+		if actual := runQuery(t.Context(), session, text, pattern); actual.errorCode == "" {
+			require.Equal(t, queryPostgres(t, connection, text, pattern), actual, "%s with %s", text, pattern)
+			matchCount++
+		}
+	}
+	require.Greater(t, matchCount, 500)
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -53,7 +54,9 @@ type expression struct {
 	isAlwaysNull bool
 	// isSubqueryColumn marks a column of a subquery in FROM, whose definition the outer query's checks must not see.
 	isSubqueryColumn bool
-	size, depth      int
+	// written, if set, is the construct that was expanded to this expression. Those checks see it instead.
+	written     *expression
+	size, depth int
 }
 
 func newLiteral(resultType *value.Type, literal value.Value) *expression {
@@ -113,6 +116,9 @@ func isEqual(a, b *expression) bool {
 func isEqualAsWritten(a, b *expression) bool {
 	if a == b || a.isSubqueryColumn || b.isSubqueryColumn {
 		return a == b
+	}
+	if a, b = cmp.Or(a.written, a), cmp.Or(b.written, b); a.operation == slotOperation { // A parameter has no type at its first use.
+		return b.operation == slotOperation && a.slot == b.slot
 	}
 	return hasEqualRoot(a, b) && slices.EqualFunc(a.arguments, b.arguments, isEqualAsWritten)
 }

@@ -71,9 +71,9 @@ func startsWithLongOperator(text string) bool {
 type nesting struct {
 	// previousToken precedes it, and firstToken is the first one inside that is no parenthesis.
 	previousToken, firstToken int
-	// pendingCount is that of checkTokens at its start.
-	pendingCount        int
-	isInBetween, hasFor bool
+	// pendingCount and tokenCount are those of checkTokens at its start.
+	pendingCount, tokenCount int
+	isInBetween, hasFor      bool
 }
 
 // checkTokens limits the nesting before the parser runs, and refuses the forms for which
@@ -85,7 +85,8 @@ func checkTokens(text string) {
 	lexer := parser.NewLexer(text)
 	nestings := []nesting{{}}
 	var closed nesting
-	pendingCount, joinCount := 0, 0
+	var copiesWindow, hasWindowClause, hasNamedFrame bool
+	pendingCount, tokenCount, joinCount := 0, 0, 0
 	for previous, token := int(';'), lexer.NextToken(); token != nil && token.Type != parser.EOF && !lexer.HasErrors(); previous, token = token.Type, lexer.NextToken() {
 		for index := len(nestings) - 1; index > 0 && nestings[index].firstToken == 0 && token.Type != '('; index-- {
 			nestings[index].firstToken = token.Type
@@ -94,14 +95,15 @@ func checkTokens(text string) {
 			panic(value.Errorf(value.StatementTooComplex, "more than 32 operator characters follow each other at byte %d", token.Position))
 		}
 		current := &nestings[len(nestings)-1]
-		pendingCount++
+		pendingCount, tokenCount = pendingCount+1, tokenCount+1
 		switch token.Type {
 		case '(', '[', parser.CASE:
 			if previous == parser.FLOAT_P {
 				panic(value.Unsupportedf("float(precision)"))
 			}
-			nestings = append(nestings, nesting{previousToken: previous, pendingCount: pendingCount})
+			nestings = append(nestings, nesting{previousToken: previous, pendingCount: pendingCount, tokenCount: tokenCount})
 		case ')', ']', parser.END_P:
+			copiesWindow = copiesWindow || current.previousToken == parser.OVER && tokenCount == current.tokenCount+2
 			if len(nestings) > 1 && (token.Type != parser.END_P || previous != '.' && previous != parser.AS) {
 				closed, pendingCount, nestings = *current, current.pendingCount, nestings[:len(nestings)-1]
 			}
@@ -118,6 +120,8 @@ func checkTokens(text string) {
 				pendingCount = current.pendingCount
 			}
 			current.isInBetween = false
+		case parser.WINDOW, parser.ROWS, parser.RANGE:
+			hasNamedFrame, hasWindowClause = hasNamedFrame || hasWindowClause && current.previousToken == parser.AS, hasWindowClause || token.Type == parser.WINDOW
 		case parser.JOIN:
 			joinCount++
 		case parser.FOR:
@@ -140,6 +144,7 @@ func checkTokens(text string) {
 			panic(newDepthError())
 		}
 	}
+	refuseIf(copiesWindow && hasNamedFrame, "OVER (name) with a WINDOW that has a frame")
 }
 
 // getItems accepts a nil list.

@@ -102,8 +102,8 @@ func (n *scanNode) emitGroups(x *execution, omittedKey *expression, emit func() 
 		}
 		for index, partial := range n.groups.aggregates {
 			result := row[len(keys)+index]
-			if result.Type == schema.TypeDouble && partial.function == aggregate.FunctionSum && math.IsInf(result.GetDouble(), 0) {
-				panic(value.Errorf(value.NumericValueOutOfRange, "value out of range: %s overflows, or a value is infinite", partial.output.name))
+			if partial.function == aggregate.FunctionSum && result == aggregate.OverflowedSum {
+				panic(value.Errorf(value.NumericValueOutOfRange, "value out of range: %s overflows", partial.output.name))
 			}
 			x.slots[partial.output.slot] = value.ConvertFromStored(result)
 		}

@@ -19,7 +19,7 @@ type relation struct {
 	plan node
 	// columns are what * expands to, and what a name without a table finds.
 	columns []namedExpression
-	// tables holds the columns of each table or alias in a FROM clause.
+	// tables holds the columns of each table or alias in a FROM clause. A table without an alias also has the entry "schema.table".
 	tables map[string][]namedExpression
 }
 
@@ -62,8 +62,9 @@ func findColumn(columns []namedExpression, name string) (found *expression) {
 
 // resolveColumn takes a column's name, after those of its table and schema if they are written.
 func (b *binder) resolveColumn(s *scope, names []string) *expression {
-	refuseIf(len(names) > 3 || len(names) == 3 && !slices.Contains([]string{"public", "pg_catalog", "information_schema"}, names[0]), "a column that is qualified by a database, or by this schema,")
-	names = names[max(len(names)-2, 0):]
+	if refuseIf(len(names) > 3, "a column that is qualified by a database"); len(names) == 3 {
+		names = []string{names[0] + "." + names[1], names[2]}
+	}
 	if found := b.findInScope(s, names); found != nil {
 		return found
 	}

@@ -68,7 +68,7 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 		tree = command.Query
 	}
 	context := s.NewContext(ctx)
-	b := &binder{context: &context, session: s, reloadsSchemas: reloadsSchemas}
+	b := &binder{context: &context, session: s, reloadsSchemas: reloadsSchemas, rowKeys: map[int][]*expression{}}
 	for index, declared := range parameterTypes {
 		if parameter := b.bindParameter(index + 1); declared != nil {
 			b.castTo(parameter, declared)
@@ -77,7 +77,7 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	query := b.bindQuery(&scope{}, tree)
 	outputs := query.getExpressions()
 	plan := b.optimizePlan(query.plan, outputs...)
-	statement.ParameterTypes = getTypes(mapSlice(b.parameters, b.resolveUnknown))
+	statement.ParameterTypes = getTypes(mapSlice(b.parameters, requireTyped))
 	statement.query = &boundQuery{plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount}
 	if statement.Columns = describeColumns(query.columns); tree != statement.tree {
 		statement.Columns = []Column{{"QUERY PLAN", value.Text}}

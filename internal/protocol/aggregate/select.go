@@ -1,6 +1,10 @@
 package aggregate
 
-import "github.com/kobalt-grid/regiondb/internal/protocol/schema"
+import (
+	"math"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+)
 
 // The limits of a Select. A larger one is a row.ErrInvalid.
 const (
@@ -142,6 +146,9 @@ const (
 	FunctionMax
 )
 
+// OverflowedSum is a sum of doubles in which two finite parts overflowed. It is a NaN that arithmetic does not produce.
+var OverflowedSum = schema.NewDouble(math.Float64frombits(0x7ffc_0f10_0f10_0f10))
+
 // Combine returns the aggregate of two parts of a group. Either may be NULL, as before the first part.
 // Of equal numerics, a minimum or maximum keeps a.
 func (f Function) Combine(a, b schema.Value) schema.Value {
@@ -153,7 +160,11 @@ func (f Function) Combine(a, b schema.Value) schema.Value {
 	case f <= FunctionCount:
 		return schema.NewBigint(a.GetInt64() + b.GetInt64())
 	case f == FunctionSum && a.Type == schema.TypeDouble:
-		return schema.NewDouble(a.GetDouble() + b.GetDouble())
+		sum := a.GetDouble() + b.GetDouble()
+		if !(math.Abs(sum) <= math.MaxFloat64) && (a == OverflowedSum || b == OverflowedSum || max(math.Abs(a.GetDouble()), math.Abs(b.GetDouble())) <= math.MaxFloat64) {
+			return OverflowedSum
+		}
+		return schema.NewDouble(sum)
 	case f == FunctionSum:
 		return schema.AddNumerics(a, b)
 	}

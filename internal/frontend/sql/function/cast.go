@@ -2,6 +2,7 @@ package function
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -103,6 +104,11 @@ func sliceCharacters(text string, start, end int64) string {
 }
 
 var integerTypes = []*value.Type{value.Int2, value.Int4, value.Int8}
+
+// AreDifferentIntegers reports whether PostgreSQL has operators for a and b where this package casts one to the other.
+func AreDifferentIntegers(a, b *value.Type) bool {
+	return a != b && slices.Contains(integerTypes, a) && slices.Contains(integerTypes, b)
+}
 
 func init() {
 	for _, integer := range integerTypes {

@@ -27,7 +27,9 @@ type Function struct {
 	IsVariadic bool
 	// AcceptsNulls has Call called with NULL arguments, which otherwise make the result NULL.
 	AcceptsNulls bool
-	Call         Implementation
+	// HasSideEffect has Call called only for the rows of the result, even with constant arguments.
+	HasSideEffect bool
+	Call          Implementation
 	// Generate emits the rows of a set-returning function until emit returns false.
 	Generate func(c *value.Context, arguments []value.Value, emit func(value.Value) bool)
 	// OutputName, if set, names the column of Generate in FROM.

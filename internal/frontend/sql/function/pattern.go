@@ -11,14 +11,24 @@ import (
 // maxPatternBytes bounds the memory of a compiled pattern.
 const maxPatternBytes = 1000
 
-// unportablePattern finds what RE2 reads differently from PostgreSQL: most escapes, options, and [. and [= in brackets.
-var unportablePattern = regexp.MustCompile(`\\[^dwDW[:punct:] ]|\(\?[^:]|\[[.=]|^\*\*\*|\{[^\d]|\d{3}[,}]|[$^][*+?{]`)
+const (
+	escapeText      = `\\[dswDSW[:punct:] ]`
+	bracketItemText = `\[:(?:alnum|alpha|digit|lower|punct|space|upper|xdigit):\]|\\[dw[:punct:]]|[^][\\^-](?:-[^][\\-])?`
+	repetitionText  = `(?:[*+?]|\{[1-9]?\d(?:,|,[1-9]?\d)?\})\??`
+)
+
+var (
+	// portablePattern matches the regular expressions that RE2 either refuses or reads as PostgreSQL does, except for \s and \S.
+	portablePattern = regexp.MustCompile(`^(?:\(\?:|[(|^$]|(?:[^[\\(|^${*+?]|` + escapeText + `|\[\^?-?(?:` + bracketItemText + `)+-?\])(?:` + repetitionText + `)?)*$`)
+	// spaceReplacer adds the vertical tab, which RE2 does not count as a space.
+	spaceReplacer = strings.NewReplacer(`\\`, `\\`, `\s`, `[[:space:]]`, `\S`, `[^[:space:]]`)
+)
 
 func translateRegularExpression(pattern string) string {
-	if unportablePattern.MatchString(pattern) {
+	if !portablePattern.MatchString(pattern) {
 		panic(value.Unsupportedf("the regular expression %.100q", pattern))
 	}
-	return pattern
+	return spaceReplacer.Replace(pattern)
 }
 
 func translateLikePattern(pattern string) string {
@@ -89,6 +99,13 @@ func init() {
 	keepCase := func(text string) string { return text }
 	lowerCase := func(text string) string { return shiftLetters(text, 'A', 'a') }
 	defineMatch("~", translateRegularExpression, keepCase)
+	// RE2 also folds letters outside ASCII, among them the Kelvin sign and the long s to k and s.
+	defineMatch("~*", func(pattern string) string {
+		if utf8.RuneCountInString(pattern) < len(pattern) {
+			panic(value.Unsupportedf("~* with a character outside ASCII"))
+		}
+		return "(?i)" + translateRegularExpression(pattern)
+	}, strings.NewReplacer("\u212a", "\ufffd", "\u017f", "\ufffd").Replace)
 	defineMatch("~~", translateLikePattern, keepCase)
 	defineMatch("~~*", func(pattern string) string { return translateLikePattern(lowerCase(pattern)) }, lowerCase)
 	defineText("like_escape", replaceEscape, value.Text)

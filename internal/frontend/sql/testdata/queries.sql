@@ -184,3 +184,41 @@ SELECT g::date, m.meter_id, count(r.time), count(*) FROM generate_series(date '2
 SELECT r.meter_id, f.feeder_id, sum(kwh), count(*), count(m.rate) FROM readings r FULL JOIN meters m USING (meter_id) FULL JOIN feeders f USING (feeder_id) GROUP BY 1, 2 ORDER BY 1, 2
 SELECT count(*), sum(kwh) FROM readings r JOIN meters m USING (meter_id) JOIN (VALUES (1), (2), (4), (5), (2)) v(id) ON v.id = r.meter_id
 SELECT t.band, sum(kwh * t.price) FROM readings r JOIN (VALUES ('night', 0, 6, 0.1), ('day', 6, 24, 0.25)) t(band, a, b, price) ON extract(hour FROM time) >= a AND extract(hour FROM time) < b GROUP BY 1
+-- PostgreSQL rejects these, although they have an evident meaning.
+SELECT rate IS NOT NULL FROM meters GROUP BY rate IS NULL
+SELECT NOT (rate IS NULL) FROM meters GROUP BY rate IS NOT NULL
+SELECT meter_id NOT IN (1, 2) FROM meters GROUP BY meter_id IN (1, 2)
+SELECT meter_id NOT BETWEEN 1 AND 2 FROM meters GROUP BY meter_id BETWEEN 1 AND 2
+SELECT is_valid IS TRUE FROM readings GROUP BY coalesce(is_valid, false)
+SELECT is_valid IS FALSE FROM readings GROUP BY NOT is_valid
+SELECT is_valid IS UNKNOWN FROM readings GROUP BY is_valid IS NULL
+SELECT rate IS DISTINCT FROM 1 FROM meters GROUP BY rate = 1, rate IS NULL
+SELECT meter_id <> ALL ('{1}') FROM meters GROUP BY meter_id = ANY ('{1}')
+SELECT CASE meter_id WHEN 1 THEN 2 END FROM meters GROUP BY meter_id = 1
+SELECT DISTINCT nullif(meter_id, 1) FROM meters ORDER BY CASE WHEN meter_id = 1 THEN NULL ELSE meter_id END
+SELECT serial COLLATE "C" FROM meters GROUP BY serial COLLATE "POSIX"
+SELECT serial FROM meters GROUP BY serial COLLATE "C"
+SELECT meter_id > 1 FROM meters GROUP BY meter_id > 1::bigint
+SELECT DISTINCT meter_id + 1 FROM meters ORDER BY meter_id + 1::bigint
+SELECT * FROM meters m FULL JOIN feeders f ON m.feeder_id < f.feeder_id
+SELECT count(*) FROM meters m FULL JOIN feeders f ON m.feeder_id IS NOT DISTINCT FROM f.feeder_id
+SELECT count(*) FROM meters m FULL JOIN feeders f ON m.feeder_id = f.feeder_id OR m.meter_id = 1
+SELECT sum(rate) OVER (w) FROM meters WINDOW w AS (ORDER BY meter_id ROWS 1 PRECEDING)
+SELECT sum(rate) OVER v FROM meters WINDOW w AS (ORDER BY meter_id ROWS 1 PRECEDING), v AS (w)
+SELECT public.m.meter_id FROM meters m
+SELECT pg_catalog.meters.meter_id FROM meters
+SELECT $2::int -- parameters: a|1
+SELECT $1 IS NULL -- parameters: a
+SELECT concat($1, 'a') -- parameters: a
+SELECT count($1) -- parameters: a
+-- It accepts these.
+SELECT rate IS NOT NULL, meter_id NOT IN ($1, $2), count(*) FROM meters GROUP BY rate IS NOT NULL, meter_id NOT IN ($1, $2) ORDER BY rate IS NOT NULL, 2 -- parameters: 1|2
+SELECT count(*) FROM meters m FULL JOIN feeders f ON m.feeder_id = f.feeder_id AND m.meter_id < 4 FULL JOIN events ON true
+SELECT sum(rate) OVER (w ORDER BY serial, meter_id), sum(rate) OVER v FROM meters WINDOW w AS (PARTITION BY feeder_id), v AS (w)
+SELECT public.meters.*, public.meters.serial FROM meters
+SELECT m.*, sum(r.kwh), count(*) FROM meters m LEFT JOIN readings r ON r.meter_id = m.meter_id GROUP BY m.meter_id, serial HAVING rate IS NOT NULL ORDER BY serial
+SELECT f.name, (SELECT m.rate), count(*) FROM readings LEFT JOIN meters m USING (meter_id) LEFT JOIN feeders f USING (feeder_id) GROUP BY m.meter_id, m.serial, f.feeder_id
+SELECT meter_id, time, kwh FROM readings GROUP BY meter_id, time
+SELECT kwh FROM readings GROUP BY meter_id
+SELECT serial FROM (SELECT * FROM meters) m GROUP BY meter_id
+SELECT a.serial FROM meters a, meters b GROUP BY b.meter_id
