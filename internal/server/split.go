@@ -34,6 +34,11 @@ func (s *Server) splitRegion(ctx context.Context, request *pb.SplitRegionRequest
 				route := deriveRoute(parent.route, firstID+uint64(index), pb.RouteCause_ROUTE_CAUSE_SPLIT)
 				route.StartKey, route.EndKey = bounds[index], bounds[index+1]
 				parts = append(parts, metastore.Region{Route: route, Manifest: manifest})
+				followed := proto.CloneOf(route)
+				followed.Epoch = parent.route.Epoch
+				if err := s.standbys.AddSplitPart(parent.Region, followed, proto.CloneOf(manifest)); err != nil {
+					return nil, err
+				}
 			}
 			return parts, nil
 		})

@@ -57,13 +57,33 @@ type Table struct {
 }
 
 type timeBucket struct {
-	number      int64
-	idleTime    time.Duration
+	number   int64
+	idleTime time.Duration
+	idSet
+	// shared holds the ids that precede a split.
+	shared []*sharedSet
+	// waitMark is the highest of the wait marks in its results, or zero.
+	waitMark int64
+}
+
+type idSet struct {
 	members     map[idGroup]uint64
 	resultSpans map[resultKey][2]int
 	results     []byte
-	// waitMark is the highest of the wait marks in results, or zero.
-	waitMark int64
+}
+
+func newIDSet() idSet { return idSet{members: map[idGroup]uint64{}} }
+
+func (s *idSet) getResult(entry Entry) (result Result, isFound bool) {
+	if s.members[entry.group]&entry.members == 0 {
+		return nil, false
+	}
+	span := s.resultSpans[resultKey{entry.group, entry.members}]
+	return s.results[span[0]:span[1]], true
+}
+
+func (s *idSet) getSizeBytes() int64 {
+	return int64((len(s.members)+len(s.resultSpans))*requestMapEntryBytes + cap(s.results))
 }
 
 type resultKey struct {
@@ -86,11 +106,15 @@ func (t *Table) FindResult(id row.RequestID, now int64) (result Result, isApplie
 func (t *Table) getResult(id row.RequestID) (result Result, isFound bool) {
 	entry := NewEntry(id, nil)
 	index, exists := t.findBucket(entry.group)
-	if !exists || t.buckets[index].members[entry.group]&entry.members == 0 {
+	if !exists {
 		return nil, false
 	}
-	span := t.buckets[index].resultSpans[resultKey{entry.group, entry.members}]
-	return t.buckets[index].results[span[0]:span[1]], true
+	bucket := t.buckets[index]
+	result, isFound = bucket.getResult(entry)
+	for next := len(bucket.shared) - 1; next >= 0 && !isFound; next-- {
+		result, isFound = bucket.shared[next].getResult(entry)
+	}
+	return result, isFound
 }
 
 // bindToRow returns the form of id that identifies a write of only the row with key. It
@@ -107,7 +131,7 @@ func (t *Table) AddEntry(entry Entry) {
 	index, exists := t.findBucket(entry.group)
 	if !exists {
 		t.buckets = slices.Insert(t.buckets, index, &timeBucket{
-			number: entry.group.issueTime >> bucketTimeBits, members: map[idGroup]uint64{},
+			number: entry.group.issueTime >> bucketTimeBits, idSet: newIDSet(),
 		})
 	}
 	bucket := t.buckets[index]
@@ -150,14 +174,21 @@ func (t *Table) ExpireEntries(elapsed, window time.Duration, now int64) (sizeByt
 	t.FollowTime(now)
 	t.buckets = slices.DeleteFunc(t.buckets, func(bucket *timeBucket) bool {
 		bucket.idleTime += elapsed
-		return now != 0 && t.forgetBucket(bucket, now, window)
+		isForgotten := now != 0 && t.forgetBucket(bucket, now, window)
+		if isForgotten {
+			bucket.releaseSharedSets()
+		}
+		return isForgotten
 	})
 	for len(t.Unused) > 0 && t.Unused[0].End < now-maxRetainedLead.Microseconds() {
 		t.Unused = t.Unused[1:]
 	}
 	t.HasIDsBelowFloor = len(t.buckets) > 0 && t.buckets[0].number<<bucketTimeBits < t.Floor
 	for _, bucket := range t.buckets {
-		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + cap(bucket.results))
+		sizeBytes += bucket.getSizeBytes()
+		for _, set := range bucket.shared {
+			sizeBytes += set.getSizeBytes() / set.tableCount.Load()
+		}
 	}
 	return sizeBytes
 }

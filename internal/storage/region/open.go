@@ -33,7 +33,7 @@ type LogReader interface {
 // process, so the result may be discarded with Close. The region serves reads
 // at once, and writes after Start.
 func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifest, logs LogReader) (*Region, error) {
-	r, err := e.openFiles(route, removeOwnLog(manifest, route), &e.memory.memtables)
+	r, err := e.openFiles(route, removeOwnLog(manifest, route), &e.memory.memtables, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +54,8 @@ func removeOwnLog(manifest *pb.Manifest, route *pb.Route) *pb.Manifest {
 }
 
 // openFiles returns a region that holds the flushed records, and whose buffers are
-// charged to bufferAccount.
-func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount *atomic.Int64) (*Region, error) {
+// charged to bufferAccount. parent, unless nil, is a quiesced region with all request ids of the files.
+func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount *atomic.Int64, parent *Region) (*Region, error) {
 	if manifest.GetSchema() == nil {
 		return nil, fmt.Errorf("open region %d: the manifest has no schema", route.RegionId)
 	}
@@ -73,11 +73,27 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 	r.expiry.region = r
 	r.changeClock.AdoptLog(manifest.ChangeLog)
 	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil))
-	if err := r.loadRequests(r.sources.Load().files); err != nil {
+	var err error
+	if parent != nil {
+		err = r.inheritRequests(parent)
+	} else {
+		err = r.loadRequests(r.sources.Load().files)
+	}
+	if err != nil {
 		r.Close()
 		return nil, fmt.Errorf("open region %d: %w", r.id, err)
 	}
 	return r, nil
+}
+
+func (r *Region) inheritRequests(parent *Region) error {
+	parent.mutex.Lock()
+	defer parent.mutex.Unlock()
+	if parent.state != stateQuiesced {
+		return fmt.Errorf("inherit the request ids of region %d: it is not quiesced: %w", parent.id, ErrUnavailable)
+	}
+	r.requestIDs = parent.requestIDs.Clone()
+	return nil
 }
 
 // loadRequests and finishOpening run before the region is shared, so they need no mutex.

@@ -137,7 +137,7 @@ func (r *Region) Close() {
 	}
 	set.active.moveCharge(&r.engine.memory.retired)
 	set.frozen.moveCharge(&r.engine.memory.retired)
-	r.requestIDs = dedup.Table{}
+	r.requestIDs.Reset()
 	r.failAndUnlock(ErrClosed)
 	r.endLifetime()
 	set.releaseReference()

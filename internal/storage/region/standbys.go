@@ -68,7 +68,7 @@ func (s *Standbys) ApplyUpdate(ctx context.Context, update *pb.StandbyUpdate) er
 	}
 	var err error
 	if entry == nil && update.Route != nil {
-		entry, err = s.addEntry(update.Route, update.Manifest, update.FeedId)
+		entry, err = s.addEntry(update.Route, update.Manifest, update.FeedId, nil)
 	}
 	if entry == nil {
 		return errors.Join(ErrNoStandby, err)
@@ -110,7 +110,7 @@ func (s *Standbys) WarmRegion(ctx context.Context, route *pb.Route, manifest *pb
 		entry = nil
 	}
 	if entry == nil {
-		entry, err = s.addEntry(route, manifest, 0)
+		entry, err = s.addEntry(route, manifest, 0, nil)
 		if entry == nil {
 			return err
 		}
@@ -118,6 +118,16 @@ func (s *Standbys) WarmRegion(ctx context.Context, route *pb.Route, manifest *pb
 	entry.idleTime = 0
 	entry.lock.releaseLock()
 	return entry.region.Warm(ctx)
+}
+
+// AddSplitPart adds a standby without a feed for a part of parent, which is quiesced. route has the part's id
+// and keys, and the parent's epoch. The standby shares the parent's request ids, and expires if the split fails.
+func (s *Standbys) AddSplitPart(parent *Region, route *pb.Route, manifest *pb.Manifest) error {
+	entry, err := s.addEntry(route, manifest, 0, parent)
+	if entry != nil {
+		entry.lock.releaseLock()
+	}
+	return err
 }
 
 // Promote is Engine.Open from the region's standby, which it consumes even if it fails.
@@ -222,8 +232,8 @@ func (s *Standbys) lockEntry(ctx context.Context, regionID uint64) *standbyEntry
 }
 
 // addEntry returns a new, locked entry, or nil if a concurrent call has added one.
-func (s *Standbys) addEntry(route *pb.Route, manifest *pb.Manifest, feedID uint64) (*standbyEntry, error) {
-	opened, err := s.engine.openFiles(route, manifest, &s.engine.memory.standbys)
+func (s *Standbys) addEntry(route *pb.Route, manifest *pb.Manifest, feedID uint64, parent *Region) (*standbyEntry, error) {
+	opened, err := s.engine.openFiles(route, manifest, &s.engine.memory.standbys, parent)
 	if err != nil {
 		return nil, err
 	}
