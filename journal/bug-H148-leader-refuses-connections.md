@@ -1,8 +1,10 @@
-# H148: administration may wait while the leader refuses connections
+# H148: administration waited while the leader refused connections
 
-Status: open. `TestSplitCompletesWhileTheLeaderRefusesConnections` is expected to fail. No fix was tried.
+Status: fixed.
 
-- **Found by:** a model engineer, sweep of the simulation: seed 59865 at 496d5bcc, the only failure among 59001 to 60000.
-- **Symptom:** The leader refused incoming connections from 1.0 s to 33.8 s, as behind a firewall's REJECT rule, and stayed the leader. A move waited for 31.0 s. It, a split and a snapshot completed within 70 ms of the fault's end. The checks reported no read or write.
-- **Cause:** Only the leader executes an admin request, and a server must connect to it for that. No coordinator forwards one, and a leader does not resign because it accepts no connection. The test's leader is fixed, so it does not show whether etcd would keep that leader.
-- **Not tried:** Real processes, release 0.4.0, and any fix.
+- **Found by:** a model engineer, sweep of the simulation: seed 59865 at 496d5bcc.
+- **Symptom:** The leader refused incoming connections for 33 s, as behind a firewall's REJECT rule, and stayed the leader. A move, a split and a snapshot waited until the fault ended.
+- **Cause:** Only the leader executes an admin request, and a server must connect to it for that. Its check of its links covered only those that it dials.
+- **Fix:** It also counts the coordinators whose link probes have arrived in the last 3 s. Without a majority of those for three rounds, it hands over to a voter that has both.
+- **Rejected on paper:** The leader could fetch requests from the followers over its own connections. That is a second path for every request, for a leader that should not stay.
+- **Tests:** `TestLeaderThatRefusesConnectionsHandsOver` runs etcd. The in-memory cluster has no elections of its own, so the simulation's model of them has the same rule, and `TestSplitCompletesAfterTheHandoverOfARefusingLeader` covers the waiting request.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestOutageDuringTheCommitOfAnIngestionPausesOnlyWrites(t *testing.T) {
@@ -49,18 +48,19 @@ func TestOutageDuringTheCommitOfAnIngestionPausesOnlyWrites(t *testing.T) {
 	})
 }
 
-func TestSplitCompletesWhileTheLeaderRefusesConnections(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+// TestLeaderThatRefusesConnectionsHandsOver in package etcd covers the handover itself.
+func TestSplitCompletesAfterTheHandoverOfARefusingLeader(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		f.putRows(10, "value")
 		f.SetLeader("coordinator-1")
 		f.SetRefusing("coordinator-1", true)
+		time.AfterFunc(10*time.Second, func() { f.SetLeader("coordinator-2") })
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		err := f.table.SplitRegion(ctx, []byte("row005"))
 		require.Len(t, f.scanTable(), 10)
 		f.SetRefusing("coordinator-1", false)
 		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("row007")))
-		openbug.RequireCorrect(t, err == nil, "the split failed after 30 s: %v", err)
+		require.NoError(t, err)
 	})
 }

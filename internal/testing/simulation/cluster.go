@@ -30,6 +30,7 @@ type cluster struct {
 
 	cuts      map[fault.Cut]bool
 	paused    map[string]bool
+	refusing  map[string]bool
 	slowLinks []fault.Cut
 
 	// diskSyncs receives from a disk that starts a sync.
@@ -59,7 +60,7 @@ func startCluster(t *testing.T, random fault.Random, metastore *metastoreModel, 
 	options.HasSupervisors = true
 	c := &cluster{
 		Cluster: memcluster.Start(t, options), t: t, random: random, metastore: metastore,
-		cuts: map[fault.Cut]bool{}, paused: map[string]bool{}, tornProcessIDs: map[uint64]bool{}, diskIDs: map[*memfs.FS]uint64{},
+		cuts: map[fault.Cut]bool{}, paused: map[string]bool{}, refusing: map[string]bool{}, tornProcessIDs: map[uint64]bool{}, diskIDs: map[*memfs.FS]uint64{},
 		diskSyncs: make(chan string), diskFaultCancels: map[string]context.CancelFunc{}, savedDisks: map[string]*memfs.FS{},
 	}
 	c.serverNames, c.coordinatorNames = slices.Sorted(maps.Keys(c.Servers)), slices.Sorted(maps.Keys(c.Coordinators))

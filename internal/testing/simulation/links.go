@@ -58,6 +58,8 @@ func (c *cluster) RemoveCuts(context.Context) error {
 
 func (c *cluster) SetRefusing(_ context.Context, name string, isRefusing bool) error {
 	c.Cluster.SetRefusing(name, isRefusing)
+	c.refusing[name] = isRefusing
+	c.electLeader()
 	return nil
 }
 

@@ -100,6 +100,13 @@ func (c *cluster) electLeader() {
 	candidates := slices.DeleteFunc(slices.Clone(c.coordinatorNames), func(name string) bool {
 		return 2*len(c.listReachableCoordinators(name)) < len(c.coordinatorNames)
 	})
+	// As in etcd.Member.monitorLinks, a leader that accepts no connection hands over to one that has a majority without it.
+	isRefusing := func(name string) bool { return c.refusing[name] }
+	if accepting := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
+		return isRefusing(name) || 2*len(slices.DeleteFunc(c.listReachableCoordinators(name), isRefusing)) < len(c.coordinatorNames)
+	}); len(accepting) > 0 {
+		candidates = accepting
+	}
 	var connected []string
 	if len(candidates) > 0 {
 		if !slices.Contains(candidates, c.leaderName) {

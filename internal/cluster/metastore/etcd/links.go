@@ -19,19 +19,23 @@ const (
 	minFailedProbeCount = 2
 	// minHandoverProbeCount is the number of rounds after which a leader that reaches no majority hands over.
 	minHandoverProbeCount = 3
+	// inboundProbeTimeout is the longest time between the probes from a slot that can connect. It
+	// sends one every other interval while a third slot is silent.
+	inboundProbeTimeout = 3 * linkProbeInterval
 	// probePaddingBytes exceeds a jumbo frame, so a probe fails on a link that drops large packets.
 	probePaddingBytes = 10 << 10
 )
 
 // linkState is the result of a voter's recent probes of the other slots.
 type linkState struct {
+	// reachesMajority is set if it can connect to a majority, and a majority to it.
 	reachesMajority bool
 	// failureCounts holds the consecutive failures by Raft member id, which changes with each rejoin.
 	failureCounts map[uint64]int
 }
 
 // monitorLinks probes the other slots until ctx ends. Raft needs neither the peer ports nor new
-// connections, so it would keep a leader that can reach no server and no grantor.
+// connections, so it would keep a leader that can reach no server and no grantor, or accepts no admin request.
 func (m *Member) monitorLinks(ctx context.Context, voter *instance) {
 	// Each handover doubles requiredCount, in case that no successor is better connected.
 	minorityCount, requiredCount := 0, minHandoverProbeCount
@@ -86,8 +90,19 @@ func (m *Member) probeLinks(ctx context.Context, voter *instance, previous *link
 			next.failureCounts[id] = previous.failureCounts[id] + 1
 		}
 	}
-	next.reachesMajority = answerCount >= m.config.getMajority()
+	next.reachesMajority = min(answerCount, m.countProbingSlots()) >= m.config.getMajority()
 	return next
+}
+
+// countProbingSlots counts this slot, and those that have connected within inboundProbeTimeout.
+func (m *Member) countProbingSlots() int {
+	slotCount := 1
+	for slot := range m.probeTimes {
+		if probeTime := m.probeTimes[slot].Load(); probeTime != nil && time.Since(*probeTime) < inboundProbeTimeout {
+			slotCount++
+		}
+	}
+	return slotCount
 }
 
 // handOverLeadership prefers a voter that reaches a majority, and otherwise takes a silent one.
@@ -98,7 +113,7 @@ func (m *Member) handOverLeadership(ctx context.Context, leader *instance) bool 
 	if answers.countSlots(isAnswered) < answers.getMajority() {
 		candidates = append(candidates, answers.listSlots(isSilent)...)
 	}
-	return m.moveLeadership(ctx, leader, candidates, "the leader cannot connect to a majority of the coordinators, and hands over")
+	return m.moveLeadership(ctx, leader, candidates, "the leader lacks connections to or from a majority of the coordinators, and hands over")
 }
 
 // moveLeadership tries the voters among the slots in candidates, logs message for each, and reports whether one took over.

@@ -105,6 +105,14 @@ func TestLeaderWithOnlyRaftLinksHandsOver(t *testing.T) {
 	c.waitUntil("another slot leads", func() bool { return c.nodes[(leader+1)%3].IsLeader() || c.nodes[(leader+2)%3].IsLeader() })
 }
 
+// See journal/bug-H148-leader-refuses-connections.md.
+func TestLeaderThatRefusesConnectionsHandsOver(t *testing.T) {
+	c := startCluster(t, 3)
+	leader := c.findLeader()
+	c.fabric.SetRefusing(c.coordinators[leader].PeerAddress, true)
+	c.waitUntil("another slot leads", func() bool { return c.nodes[(leader+1)%3].IsLeader() || c.nodes[(leader+2)%3].IsLeader() })
+}
+
 // lowMTUNetwork drops a dialed connection's data from its first transfer above 1,400 bytes in an affected direction.
 type lowMTUNetwork struct {
 	transport.Network

@@ -46,6 +46,8 @@ type Member struct {
 	logTime time.Time
 	// callerAddresses holds the peer address that each slot last called from.
 	callerAddresses []atomic.Pointer[string]
+	// probeTimes holds, by slot, when its last link probe arrived.
+	probeTimes []atomic.Pointer[time.Time]
 	// departedMemberIDs holds, by slot, the last voter whose process has announced its end.
 	departedMemberIDs []atomic.Uint64
 	clusterID         atomic.Uint64
@@ -76,6 +78,7 @@ func NewMember(config Config) (*Member, error) {
 		pool:                 rpc.NewPool(config.Network),
 		membershipLock:       make(chan struct{}, 1),
 		departedMemberIDs:    make([]atomic.Uint64, len(config.Coordinators)),
+		probeTimes:           make([]atomic.Pointer[time.Time], len(config.Coordinators)),
 		callerAddresses:      make([]atomic.Pointer[string], len(config.Coordinators)),
 	}
 	m.logTime, m.diskProbe.MinFreeBytes = time.Now(), minFreeDiskBytes

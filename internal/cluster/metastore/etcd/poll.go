@@ -54,6 +54,9 @@ func (m *Member) handleReport(ctx context.Context, request *pb.GateRequest) (*pb
 		return nil, err
 	}
 	m.callerAddresses[request.Slot].Store(&request.Coordinators[request.Slot].PeerAddress)
+	if len(request.Padding) > 0 {
+		m.probeTimes[request.Slot].Store(new(time.Now()))
+	}
 	if request.DepartedMemberId != 0 {
 		m.departedMemberIDs[request.Slot].Store(request.DepartedMemberId)
 	}
