@@ -1,9 +1,11 @@
-# H420: a requested move or merge waits while one link is relayed
+# H420: a requested move or merge waited while one link was relayed
 
-Status: open. `TestMergeCompletesWhileItsOwnersUseARelay` is expected to fail.
+Status: fixed.
 
 - **Found by:** seed 110639 of the cluster's simulation, at db37ffee. It was not repeated on real processes.
-- **Symptom:** The link between the owners of two adjacent regions failed as their merge began. Relays were found after 3.9 s, but the merge waited 33 s, until the link worked again. Reads and writes were served.
-- **Cause:** `checkLinkToTarget` refuses a move to a server that the owner reaches only through relays, and the leader repeats that same move. The [refusal is deliberate](partial-partitions.md), because the target may not have found its own routes yet, but it has no time limit. It dates from c0c642a6, and is the same in 0.5.0. A requested move to that server meets the same check.
-- **Tried:** Without the check, the test passes in 3 of 3 runs. That was not kept, because it restores the move to a target that cannot yet read the region's files.
-- **Not tried:** The target could confirm that it reads those files, in place of the check. Or a merge could move both regions to a third server.
+- **Symptom:** The link between the owners of two adjacent regions failed as their merge began. Relays were found after 3.9 s, but the merge waited 33 s, until the link worked again.
+- **Cause:** An owner [refused every move](partial-partitions.md) to a server that it reached through relays, because that server might not have found its own route back yet.
+- **Fix:** The owner now asks the target to probe it, and moves once that succeeds. A target that depends on relays itself still refuses. It is impaired, and a request that names an impaired target gets `ErrInvalid` instead of waiting.
+- **Tried:** Without any check the test passes too, but a region can then reach a target that cannot yet read its files.
+- **Tests:** `TestMergeCompletesWhileItsOwnersUseARelay`, `TestOwnerKeepsRegionWhenItCannotReachTheTargetOfAMove`.
+- **Cost:** The balancer's moves can copy files through a relay.

@@ -27,7 +27,7 @@ The last column is one run each, with TLS, eight regions and light load on a sha
 
 - After a search succeeds, the old route is probed again. Otherwise a peer that resumes or restarts during the search looks like a cut, and loses its connections. This takes 1.5 of the 4 s to a new route.
 - A relay's refusal must not reach the lease grantor as the peer's refusal, which means a dead process.
-- Each direction finds its route by itself. A move across a fresh cut therefore reached a target that could not yet read the region's files. Such moves are refused, unless the owner has direct links to fewer than two servers; it then counts as impaired and gives up its regions.
+- Each direction finds its route by itself. A move across a fresh cut therefore reached a target that could not yet read the region's files. Such a move waits [until the target reaches the owner](bug-H420-move-across-a-failed-link.md), unless the owner has direct links to fewer than two servers; it then counts as impaired and gives up its regions.
 - A first version tried the direct link only when the relayed one was not stalled. An idle link was always stalled by the check of idle links, and stayed relayed after the heal.
 
 ## Results

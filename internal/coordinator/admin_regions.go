@@ -112,6 +112,9 @@ func (a *admin) selectMoveTarget(planner *planning.Planner, region metastore.Reg
 	case server.State != pb.Server_STATE_ACTIVE:
 		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is draining or being removed", name)
 	}
+	if sample := a.sampler.getRecentSample(server.Incarnation); sample != nil && sample.report.Impairment != "" {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is impaired: %s", name, sample.report.Impairment)
+	}
 	return server, nil
 }
 

@@ -54,11 +54,13 @@ func (h *healthMonitor) runDecisions() {
 	for h.tasks.ctx.Err() == nil {
 		membershipChanged, evidenceChanged := h.tracker.membershipChanged.WatchNext(), h.changed.WatchNext()
 		suspects, suspectsChanged := h.monitor.GetSuspects()
+		isUrgent := len(suspects) > 0
 		for _, decision := range h.decideActions(suspects) {
 			h.startAction(decision)
+			isUrgent = isUrgent || decision.Action == serverhealth.Evict
 		}
 		interval := reconcileInterval
-		if len(suspects) > 0 {
+		if isUrgent {
 			interval = serverhealth.SilenceConfirmation / 10
 		}
 		select {
@@ -84,7 +86,10 @@ func (h *healthMonitor) decideActions(suspects []uint64) (decisions []serverheal
 			} else if e.Server.Incarnation != server.Incarnation {
 				e = &serverhealth.Evidence{FenceTime: e.FenceTime}
 			}
-			e.Server, e.HasRegions = server, len(c.regionsByOwner[server.Incarnation]) > 0
+			e.Server, e.RegionCount = server, len(c.regionsByOwner[server.Incarnation])
+			if e.RegionCount == 0 || !server.IsDemoted() {
+				e.Eviction = serverhealth.Eviction{}
+			}
 			var cause string
 			if slices.Contains(suspects, server.Incarnation) {
 				cause, e.IsStopped = "it is silent", h.monitor.HasSurrendered(server.Incarnation)
@@ -115,8 +120,8 @@ func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 			}
 			return err
 		})
-	case serverhealth.Demote:
-		h.tasks.startTask("demote server", server.Id, func(ctx context.Context, _ uint64) error { return h.demoteServer(ctx, server, decision.Cause) })
+	case serverhealth.Evict:
+		h.tasks.startTask("evict server", server.Id, func(ctx context.Context, _ uint64) error { return h.evictServer(ctx, server, decision.Cause) })
 	}
 }
 
@@ -125,19 +130,6 @@ func (h *healthMonitor) startFence(server *pb.Server, cause string) {
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.FenceTime = time.Now() })
 		return h.recovery.recoverIncarnation(ctx, incarnation, cause)
 	})
-}
-
-// demoteServer fences server, which hands all its regions to their standbys at once. Moves
-// would need flushes on the slow machine.
-func (h *healthMonitor) demoteServer(ctx context.Context, server *pb.Server, cause string) error {
-	if err := h.setDemotionCause(ctx, server, cause); err != nil {
-		return err
-	}
-	h.events.recordEvent("slow", server.Name, "%s gives up its regions and receives no copies: %s", server.Name, cause)
-	if len(h.tracker.listOwnedRegions(server.Incarnation)) > 0 {
-		h.startFence(server, cause)
-	}
-	return nil
 }
 
 func (h *healthMonitor) setDemotionCause(ctx context.Context, server *pb.Server, cause string) error {

@@ -9,12 +9,10 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/testing/availability"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // See journal/bug-H420-move-across-a-failed-link.md.
 func TestMergeCompletesWhileItsOwnersUseARelay(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runLinkMatrix(t, memcluster.Options{ServerCount: 5}, 2, func(t *testing.T, m *linkMatrix) {
 		m.pauseBalancer()
 		require.NoError(t, m.table.MoveRegion(t.Context(), formatKey(0), "server-1"))
@@ -25,8 +23,7 @@ func TestMergeCompletesWhileItsOwnersUseARelay(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), availability.Deadline)
 		defer cancel()
-		err := m.table.MergeRegion(ctx, formatKey(0))
-		openbug.RequireCorrect(t, err == nil, "MergeRegion failed with timeout=%v: %v", availability.Deadline, err)
+		require.NoError(t, m.table.MergeRegion(ctx, formatKey(0)))
 		require.Len(t, m.listRegions(), 1)
 		m.requireRows()
 	})

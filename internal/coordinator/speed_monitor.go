@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -41,9 +42,9 @@ const (
 	minReadmissionScore      = 20 * time.Second
 	readmissionCheckInterval = 2 * time.Second
 	failedCheckPenalty       = 4 * readmissionCheckInterval
-	// An eviction of the same process within relapseWindow of its return needs relapseFactor times the score.
-	// A later one starts anew: where every host withholds time now and then, healthy machines would fill the limit.
-	relapseWindow       = 5 * time.Minute
+	// A further eviction of a process needs relapseFactor times the last score, halved for each relapseHalfLife
+	// since its return. Without that decay, healthy machines would fill the limit where every host withholds time now and then.
+	relapseHalfLife     = 5 * time.Minute
 	relapseFactor       = 4
 	maxReadmissionScore = 90 * time.Minute
 )
@@ -59,8 +60,20 @@ type speedMonitor struct {
 
 	comparisonSlots *semaphore.Weighted
 	peerLatencies   syncutil.ExpiringMap[*latencyMetric, time.Duration]
-	// lastScores holds the score of the last readmission, by process id.
-	lastScores syncutil.ExpiringMap[uint64, time.Duration]
+	// readmissions holds the last one of each process, by its id.
+	readmissions syncutil.ExpiringMap[uint64, readmission]
+}
+
+// readmission is the end of a probation. The zero value means none.
+type readmission struct {
+	score time.Duration
+	time  time.Time
+}
+
+// getNextScore returns the score that a probation requires if it begins at now.
+func (r readmission) getNextScore(now time.Time) time.Duration {
+	decay := math.Exp2(-now.Sub(r.time).Seconds() / relapseHalfLife.Seconds())
+	return min(max(time.Duration(relapseFactor*decay*float64(r.score)), minReadmissionScore), maxReadmissionScore)
 }
 
 // monitorSpeed probes a live incarnation until its fence.
@@ -208,7 +221,7 @@ func (m *speedMonitor) probeServer(ctx context.Context, server *pb.Server, reque
 // runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends. The server has the
 // processor load of its peers during each check, because a machine that lacks cycles is fast while it is idle.
 func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Server) error {
-	requiredScore := min(max(relapseFactor*m.lastScores.Get(server.ProcessId), minReadmissionScore), maxReadmissionScore)
+	requiredScore := m.readmissions.Get(server.ProcessId).getNextScore(time.Now())
 	var peerCoreCount float64
 	checkHealth := func(metric *latencyMetric) bool {
 		_, _, loadErr := m.probeServer(ctx, server, &pb.ProbeServerRequest{LoadCoreCount: peerCoreCount, LoadMilliseconds: uint32(roundDuration.Milliseconds())})
@@ -226,7 +239,7 @@ func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Serv
 			score = max(0, score-failedCheckPenalty)
 		}
 	}
-	m.lastScores.Set(server.ProcessId, requiredScore, relapseWindow)
+	m.readmissions.Set(server.ProcessId, readmission{requiredScore, time.Now()}, maxReadmissionScore)
 	m.events.recordEvent("healthy", server.Name, "%s is no longer slow", server.Name)
 	return m.health.setDemotionCause(ctx, server, "")
 }

@@ -70,7 +70,15 @@ func (r *transitionRunner) moveRegion(ctx context.Context, planner *planning.Pla
 // moveToReplicaSet makes one attempt to give a region to target, which may be its owner, and
 // its files to replicaIDs.
 func (r *transitionRunner) moveToReplicaSet(ctx context.Context, route *pb.Route, target *pb.Server, replicaIDs []uint64, reason string) error {
-	request := &pb.MoveRegionRequest{Region: newTarget(route), TargetServerId: target.Id, ReplicaServerIds: replicaIDs}
+	return r.executeMove(ctx, route, target, &pb.MoveRegionRequest{ReplicaServerIds: replicaIDs}, reason)
+}
+
+// executeMove sets request.Region and request.TargetServerId, and sends request to the owner.
+func (r *transitionRunner) executeMove(ctx context.Context, route *pb.Route, target *pb.Server, request *pb.MoveRegionRequest, reason string) error {
+	if !target.IsDemoted() && r.tracker.directory.GetServer(target.Id).IsDemoted() {
+		return rpc.Errorf(rpc.CodeUnavailable, "move region %d: %s was evicted after the move was planned", route.RegionId, target.Name)
+	}
+	request.Region, request.TargetServerId = newTarget(route), target.Id
 	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id}, "to "+target.Name
 	if target.Id == route.ServerId {
 		started, outcome = transition{description: "moving a replica"}, "to other replicas"

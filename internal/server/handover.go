@@ -54,7 +54,7 @@ func (n *incarnation) handOverRegions() (movedCount int, err error) {
 	}
 	for {
 		regions := n.index.Load().sorted
-		_, errs := syncutil.CallEach(regions, handoverStreamCount, n.handOverRegion)
+		_, errs := syncutil.CallEach(regions, handoverStreamCount, n.handOverToSuccessor)
 		errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 		movedCount += len(regions) - len(errs)
 		if len(errs) == len(regions) || n.ctx.Err() != nil {
@@ -63,18 +63,28 @@ func (n *incarnation) handOverRegions() (movedCount int, err error) {
 	}
 }
 
-// handOverRegion keeps the preferred owner, so that the region returns after a restart.
-func (n *incarnation) handOverRegion(owned *ownedRegion) (*pb.Empty, error) {
+func (n *incarnation) handOverToSuccessor(owned *ownedRegion) (*pb.Empty, error) {
 	s := n.server
 	successor := s.directory.GetServer(s.selectSuccessor(owned))
 	if successor == nil || !n.log.GetHealth().IsWritable {
 		return nil, errors.New("too few servers are live and active")
 	}
-	return s.runTransition([]*pb.RegionTarget{{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}}, func([]*ownedRegion) error {
-		if err := owned.FlushUnpaced(n.ctx); err != nil {
-			return err
+	return s.handOverRegion(n.ctx, &pb.RegionTarget{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}, successor)
+}
+
+// handOverRegion moves a region to another server of its replica set, at a stop or an eviction. It
+// keeps the preferred owner, so that the region returns afterwards.
+func (s *Server) handOverRegion(ctx context.Context, moved *pb.RegionTarget, target *pb.Server) (*pb.Empty, error) {
+	return s.runTransition([]*pb.RegionTarget{moved}, func(regions []*ownedRegion) error {
+		owned := regions[0]
+		replicaIDs := owned.GetManifest().ReplicaServerIds
+		if target.Id == s.serverID || !slices.Contains(replicaIDs, target.Id) {
+			return rpc.Errorf(rpc.CodeUnavailable, "hand region %d over: server %d is no other member of the replica set %v", moved.RegionId, target.Id, replicaIDs)
 		}
-		return owned.transferOwnership(n.ctx, successor, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
+		if err := owned.FlushUnpaced(ctx); err != nil {
+			return translateError(err)
+		}
+		return owned.transferOwnership(ctx, target, placement.GetPreferredOwner(replicaIDs))
 	})
 }
 

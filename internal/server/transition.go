@@ -36,8 +36,11 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 	if !target.GetLive() {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "move to server %d: it is not live", request.TargetServerId)
 	}
-	if err := s.checkLinkToTarget(target); err != nil {
+	if err := s.checkLinkToTarget(ctx, target); err != nil {
 		return nil, err
+	}
+	if request.IsHandover {
+		return s.handOverRegion(ctx, request.Region, target)
 	}
 	if err := s.paceReturn(ctx, request); err != nil {
 		return nil, err
@@ -73,9 +76,15 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 	if err := s.warmTarget(ctx, target, o.route, o.GetManifest()); err != nil {
 		return err
 	}
-	// The flush for which writes pause then has nothing to write, unless the region is busy.
-	if err := cmp.Or(o.Flush(ctx), s.checkLinkToTarget(target)); err != nil {
-		return translateError(err)
+	// The flush for which writes pause then has nothing to write, unless the region is busy. On a
+	// slow server, further writes would arrive meanwhile.
+	if !s.directory.GetServer(s.serverID).IsDemoted() {
+		if err := o.Flush(ctx); err != nil {
+			return translateError(err)
+		}
+	}
+	if err := s.checkLinkToTarget(ctx, target); err != nil {
+		return err
 	}
 	return o.owner.replaceRegions(ctx, []*ownedRegion{o}, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
 		route := deriveRoute(o.route, o.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
@@ -100,14 +109,13 @@ func (n *incarnation) announceMove(target *pb.Server, route *pb.Route, manifest 
 	})
 }
 
-// checkLinkToTarget refuses a move across a cut, which would copy files through
-// relays to a server that may not have found its own routes yet. A server that
-// depends on relays has no other way to give up its regions.
-func (s *Server) checkLinkToTarget(target *pb.Server) error {
-	if slices.Contains(s.peerNetwork.ListAddresses(overlay.StateRelayed), target.PeerAddress) && s.getLinkImpairment() == "" {
-		return rpc.Errorf(rpc.CodeUnavailable, "move to %s: the direct link to it has failed", target.Name)
+// checkLinkToTarget refuses a move across a cut until target has found its own route to this server, whose
+// files it may have to read. A server that depends on relays must give up its regions without that delay.
+func (s *Server) checkLinkToTarget(ctx context.Context, target *pb.Server) error {
+	if !slices.Contains(s.peerNetwork.ListAddresses(overlay.StateRelayed), target.PeerAddress) || s.getLinkImpairment() != "" {
+		return nil
 	}
-	return nil
+	return s.probePeer(ctx, target, &pb.ProbeServerRequest{ProbedServerId: s.serverID})
 }
 
 // warmTarget fails only if target also refuses an empty update of its standbys. It is then

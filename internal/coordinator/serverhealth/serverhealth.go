@@ -8,7 +8,7 @@
 //	Stopped   fence                         fence
 //	Silent    fence                         fence after SilenceConfirmation
 //	Impaired  drain, and then fence         the same after impairmentConfirmation
-//	Slow      demote; drain once demoted    nothing
+//	Slow      evict, and then fence         nothing
 //
 // No decision affects safety: a fence may come at any time.
 package serverhealth
@@ -29,6 +29,9 @@ const (
 	impairmentConfirmation = 10 * time.Second
 	// An impaired server is drained after drainDelay, and fenced if that takes drainTimeout.
 	drainDelay, drainTimeout = time.Second, 3 * time.Second
+	// An evicted server is fenced after minEvictionTimeout. That grows with the share of its
+	// regions that it has handed over, up to maxEvictionTimeout.
+	minEvictionTimeout, maxEvictionTimeout = 1500 * time.Millisecond, 5 * time.Second
 	// recoveryPeriod is how long a fenced server counts against the limit, even if it is back.
 	recoveryPeriod = 5 * time.Second
 	// High latency is weak evidence, so its limit is one machine in slowLimitDivisor, or minSlowLimit.
@@ -76,8 +79,8 @@ func (s Symptom) getDuration() time.Duration { return s.LastTime.Sub(s.FirstTime
 
 // Evidence is what the leader knows of a server.
 type Evidence struct {
-	Server     *pb.Server
-	HasRegions bool
+	Server      *pb.Server
+	RegionCount int
 	// IsStopped is set with Silence.
 	IsStopped                        bool
 	Silence, Impairment, HighLatency Symptom
@@ -85,6 +88,21 @@ type Evidence struct {
 	ReportTime, FenceTime time.Time
 	// DrainTime is when the drain for its impairment began, or zero.
 	DrainTime time.Time
+	Eviction  Eviction
+}
+
+// Eviction is the start of the handover of a slow server's regions. The zero value means none.
+type Eviction struct {
+	StartTime   time.Time
+	RegionCount int
+}
+
+func (e Eviction) isOverdue(remainingCount int, now time.Time) bool {
+	if e.RegionCount == 0 {
+		return false
+	}
+	movedCount := max(e.RegionCount-remainingCount, 0)
+	return now.Sub(e.StartTime) >= minEvictionTimeout+(maxEvictionTimeout-minEvictionTimeout)*time.Duration(movedCount)/time.Duration(e.RegionCount)
 }
 
 // GetState returns the state at now.
@@ -118,8 +136,8 @@ const (
 	Drain Action = iota + 1
 	// Fence ends its incarnation, which gives all its regions to their standbys.
 	Fence
-	// Demote records that it should get no regions and no copies, and fences it if it has regions.
-	Demote
+	// Evict demotes it, so that it gets no regions and no copies, and has it hand its regions over.
+	Evict
 )
 
 // Decision is an action on a server, with its cause.
@@ -146,7 +164,7 @@ func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 		case Impaired:
 			isConfirmed := e.Impairment.getDuration() >= impairmentConfirmation &&
 				replacements.countHealthy(e.Impairment.FirstTime.Add(impairmentConfirmation/2)) >= placement.ReplicaCount
-			if e.HasRegions && e.Impairment.getDuration() >= drainDelay && (isConfirmed || replacements.canReplace(e.Impairment.FirstTime)) {
+			if e.RegionCount > 0 && e.Impairment.getDuration() >= drainDelay && (isConfirmed || replacements.canReplace(e.Impairment.FirstTime)) {
 				decision.Action, decision.Cause = Drain, "it is impaired: "+e.Impairment.Cause
 				if !e.DrainTime.IsZero() && now.Sub(e.DrainTime) >= drainTimeout {
 					decision.Action = Fence
@@ -156,9 +174,11 @@ func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 			decision.Cause = cmp.Or(e.Server.DemotionCause, e.HighLatency.Cause)
 			switch {
 			case !e.Server.IsDemoted() && cluster.admitDemotion(e.Server):
-				decision.Action = Demote
-			case e.Server.IsDemoted() && e.HasRegions && cluster.canReplace(time.Time{}):
-				decision.Action = Drain // It was the last resort, or the leader changed before its fence.
+				decision.Action = Evict
+			case e.Server.IsDemoted() && e.RegionCount > 0 && cluster.canReplace(time.Time{}):
+				if decision.Action = Evict; e.Eviction.isOverdue(e.RegionCount, now) {
+					decision.Action = Fence
+				}
 			}
 		}
 		if decision.Action != 0 {

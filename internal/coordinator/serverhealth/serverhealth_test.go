@@ -15,6 +15,12 @@ var now = time.Unix(1_800_000_000, 0)
 
 func newSymptom(duration time.Duration) Symptom { return Symptom{"cause", now.Add(-duration), now} }
 
+func setEviction(initialRegionCount int, duration time.Duration) func(*Evidence) {
+	return func(e *Evidence) {
+		e.Server.DemotionCause, e.Eviction = "cause", Eviction{now.Add(-duration), initialRegionCount}
+	}
+}
+
 // evidenceByLetter changes the evidence of a healthy server with regions.
 var evidenceByLetter = map[rune]func(*Evidence){
 	'.': func(*Evidence) {},
@@ -28,9 +34,14 @@ var evidenceByLetter = map[rune]func(*Evidence){
 	'b': func(e *Evidence) {
 		e.Impairment, e.DrainTime = newSymptom(impairmentConfirmation-time.Millisecond), now.Add(-drainTimeout)
 	},
-	'e': func(e *Evidence) { e.Impairment, e.HasRegions = newSymptom(time.Minute), false },
+	'e': func(e *Evidence) { e.Impairment, e.RegionCount = newSymptom(time.Minute), 0 },
 	'l': func(e *Evidence) { e.HighLatency = newSymptom(0) },
 	'L': func(e *Evidence) { e.Server.DemotionCause = "cause" },
+	'u': setEviction(10, minEvictionTimeout-time.Millisecond),
+	'U': setEviction(10, minEvictionTimeout),
+	'h': setEviction(20, 3*time.Second),
+	'H': setEviction(20, 3500*time.Millisecond),
+	'T': setEviction(1000, maxEvictionTimeout),
 	'r': func(e *Evidence) { e.FenceTime = now.Add(-time.Second) },
 	'a': func(e *Evidence) { e.Server.Live = false },
 }
@@ -39,7 +50,7 @@ func TestDecisions(t *testing.T) {
 	for _, testCase := range []struct {
 		name string
 		// servers has a letter of evidenceByLetter for each machine, and a space between racks.
-		// expected has F, D or M for Fence, Drain or Demote.
+		// expected has F, D or M for Fence, Drain or Evict.
 		servers, expected string
 	}{
 		{"a calm cluster", "......", "......"},
@@ -64,9 +75,13 @@ func TestDecisions(t *testing.T) {
 		{"a lasting one beside two", "IIII..", "......"},
 		{"the others have not reported since the impairment began", "Iooo..", "......"},
 		{"a slow server", "l.....", "M....."},
+		{"an eviction without progress", "uU....", "MF...."},
+		{"an eviction that has moved half of the regions", "hH....", "MF...."},
+		{"an eviction that has nearly ended at its longest timeout", "T.....", "F....."},
+		{"an overdue eviction without three replacements", "U..", "..."},
 		{"a slow server just after a crash", "lr....", "M....."},
 		{"at most two of few machines are slow", "llll......", "MM........"},
-		{"other failures count against that", "rLl.......", ".D........"},
+		{"other failures count against that", "rLl.......", ".M........"},
 		{"a tenth of many machines", "llll" + strings.Repeat(".", 26), "MMM" + strings.Repeat(".", 27)},
 	} {
 		var servers []*Evidence
@@ -77,13 +92,13 @@ func TestDecisions(t *testing.T) {
 				if len(racks) > 1 {
 					server.Rack = fmt.Sprint(rackIndex)
 				}
-				servers = append(servers, &Evidence{Server: server, HasRegions: true, ReportTime: now})
+				servers = append(servers, &Evidence{Server: server, RegionCount: 10, ReportTime: now})
 				evidenceByLetter[letter](servers[len(servers)-1])
 			}
 		}
 		actions := []byte(strings.Map(func(letter rune) rune { return min(letter, '.') }, testCase.servers))
 		for _, decision := range Decide(servers, now) {
-			actions[decision.Server.Id] = map[Action]byte{Fence: 'F', Drain: 'D', Demote: 'M'}[decision.Action]
+			actions[decision.Server.Id] = map[Action]byte{Fence: 'F', Drain: 'D', Evict: 'M'}[decision.Action]
 			require.Contains(t, decision.Cause, "cause", testCase.name)
 		}
 		require.Equal(t, testCase.expected, string(actions), testCase.name)

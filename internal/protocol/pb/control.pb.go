@@ -363,8 +363,11 @@ type MoveRegionRequest struct {
 	TargetServerId uint64                 `protobuf:"varint,2,opt,name=target_server_id,json=targetServerId,proto3" json:"target_server_id,omitempty"`
 	// Replica set after the move; includes target_server_id.
 	ReplicaServerIds []uint64 `protobuf:"varint,3,rep,packed,name=replica_server_ids,json=replicaServerIds,proto3" json:"replica_server_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A handover is not paced, copies no file, and keeps the replica set and the preferred owner.
+	// An owner that ignores the field makes an ordinary move.
+	IsHandover    bool `protobuf:"varint,4,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveRegionRequest) Reset() {
@@ -416,6 +419,13 @@ func (x *MoveRegionRequest) GetReplicaServerIds() []uint64 {
 		return x.ReplicaServerIds
 	}
 	return nil
+}
+
+func (x *MoveRegionRequest) GetIsHandover() bool {
+	if x != nil {
+		return x.IsHandover
+	}
+	return false
 }
 
 // SplitRegionRequest asks the owner to split a region.
@@ -1603,8 +1613,11 @@ type ProbeServerRequest struct {
 	// The server keeps this many processors busy for load_milliseconds, and replies at once.
 	LoadCoreCount    float64 `protobuf:"fixed64,3,opt,name=load_core_count,json=loadCoreCount,proto3" json:"load_core_count,omitempty"`
 	LoadMilliseconds uint32  `protobuf:"varint,4,opt,name=load_milliseconds,json=loadMilliseconds,proto3" json:"load_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless zero, the server first probes the server with this id, and fails if that does not
+	// answer, or if it depends on relays itself.
+	ProbedServerId uint64 `protobuf:"varint,5,opt,name=probed_server_id,json=probedServerId,proto3" json:"probed_server_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeServerRequest) Reset() {
@@ -1661,6 +1674,13 @@ func (x *ProbeServerRequest) GetLoadCoreCount() float64 {
 func (x *ProbeServerRequest) GetLoadMilliseconds() uint32 {
 	if x != nil {
 		return x.LoadMilliseconds
+	}
+	return 0
+}
+
+func (x *ProbeServerRequest) GetProbedServerId() uint64 {
+	if x != nil {
+		return x.ProbedServerId
 	}
 	return 0
 }
@@ -1897,11 +1917,13 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\tfinal_log\x18\x02 \x01(\v2\x15.regiondb.v1.LogStateR\bfinalLog\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x123\n" +
 	"\tmanifests\x18\x04 \x03(\v2\x15.regiondb.v1.ManifestR\tmanifests\x12-\n" +
-	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\x9e\x01\n" +
+	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\xbf\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
-	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\"\x9c\x01\n" +
+	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\x12\x1f\n" +
+	"\vis_handover\x18\x04 \x01(\bR\n" +
+	"isHandover\"\x9c\x01\n" +
 	"\x12SplitRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12\x1b\n" +
 	"\tsplit_key\x18\x02 \x01(\fR\bsplitKey\x12\x17\n" +
@@ -2023,12 +2045,13 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x02 \x01(\x04R\fwrittenBytes\x121\n" +
 	"\x14elapsed_milliseconds\x18\x03 \x01(\x03R\x13elapsedMilliseconds\"7\n" +
 	"\x10LatencyHistogram\x12#\n" +
-	"\rbucket_counts\x18\x01 \x03(\x04R\fbucketCounts\"\xb7\x01\n" +
+	"\rbucket_counts\x18\x01 \x03(\x04R\fbucketCounts\"\xe1\x01\n" +
 	"\x12ProbeServerRequest\x12#\n" +
 	"\rincludes_sync\x18\x01 \x01(\bR\fincludesSync\x12'\n" +
 	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\x12&\n" +
 	"\x0fload_core_count\x18\x03 \x01(\x01R\rloadCoreCount\x12+\n" +
-	"\x11load_milliseconds\x18\x04 \x01(\rR\x10loadMilliseconds\"\xa0\x03\n" +
+	"\x11load_milliseconds\x18\x04 \x01(\rR\x10loadMilliseconds\x12(\n" +
+	"\x10probed_server_id\x18\x05 \x01(\x04R\x0eprobedServerId\"\xa0\x03\n" +
 	"\x13ProbeServerResponse\x12+\n" +
 	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\x12)\n" +
 	"\x10cpu_microseconds\x18\x02 \x01(\x04R\x0fcpuMicroseconds\x12#\n" +

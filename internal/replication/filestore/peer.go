@@ -126,7 +126,7 @@ func (s *Store) isSuspected(serverID uint64) bool {
 
 // IsServerDown reports whether a new file would have a substitute for the server.
 func (s *Store) IsServerDown(serverID uint64) bool {
-	return !s.isLive(serverID) || s.isSuspected(serverID)
+	return !s.isLive(serverID) || s.isAvoided(serverID)
 }
 
 // isAvoided reports whether the server is suspected, or is a slow peer.
