@@ -40,6 +40,12 @@ type partitionedRead struct {
 	// method answers the payload of appendRequest with groups, which summarize a page.
 	method        rpc.Method
 	appendRequest func(scan *clientrpc.ScanRequest, payload []byte) []byte
+	// chargeMemory is aggregate.Select.ChargeMemory.
+	chargeMemory func(byteCount int) (hasRoom bool)
+}
+
+func (p *partitionedRead) chargePages(byteCount int) (hasRoom bool) {
+	return p.chargeMemory == nil || p.chargeMemory(byteCount)
 }
 
 // groupChunk is the encoded groups of consecutive pages, and then any error that ends the partition.
@@ -125,12 +131,19 @@ func (p *partitionedRead) fetchSequentially(ctx context.Context, keys Range, yie
 // fetchChunks yields the encoded results of the pages of keys, in the order of the read.
 func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
+		var heldBytes int
+		defer func() { p.chargePages(-heldBytes) }()
+		yieldCharged := func(encoded []byte, err error) bool {
+			p.chargePages(cap(encoded) - heldBytes)
+			heldBytes = cap(encoded)
+			return yield(encoded, err)
+		}
 		keys, hasRest := p.clipKeys(keys, math.MaxInt)
 		if p.firstPageRows == 0 {
 			ctx = beginBulkRead(ctx)
 		}
 		if hasRest && p.isSequential {
-			p.fetchSequentially(ctx, keys, yield)
+			p.fetchSequentially(ctx, keys, yieldCharged)
 			return
 		}
 		var workers sync.WaitGroup
@@ -154,7 +167,7 @@ func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2
 				queue = append(queue, chunks)
 			}
 			for chunk := range queue[0] {
-				if (chunk.err == nil || len(chunk.encoded) > 0) && !yield(chunk.encoded, identity.checkUnchanged(chunk.identity)) {
+				if chunk.identity != (tableIdentity{}) && (chunk.err == nil || len(chunk.encoded) > 0) && !yieldCharged(chunk.encoded, identity.checkUnchanged(chunk.identity)) {
 					return
 				}
 				if chunk.err != nil {
@@ -174,17 +187,24 @@ func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2
 // readPartition sends the groups of cursor's keys to chunks, and closes it.
 func (p *partitionedRead) readPartition(ctx context.Context, cursor *scanCursor, slot serverSlot, chunks chan<- groupChunk) {
 	defer close(chunks)
-	for isLast := false; !isLast; {
+	// Without room, the partition sends what it has, if only an empty chunk, and so waits until the caller has reached it.
+	for isLast, isReached := false, false; !isLast && ctx.Err() == nil; isReached = true {
 		var chunk groupChunk
-		for !isLast && len(chunk.encoded) < groupChunkBytes {
-			slot.runRequest(func() { chunk.encoded, isLast, chunk.err = p.appendPage(ctx, cursor, chunk.encoded) })
+		for hasRoom := true; hasRoom && !isLast && len(chunk.encoded) < groupChunkBytes; {
+			slot.runRequest(func() {
+				if hasRoom = isReached || p.chargePages(0); hasRoom {
+					previousBytes := cap(chunk.encoded)
+					chunk.encoded, isLast, chunk.err = p.appendPage(ctx, cursor, chunk.encoded)
+					p.chargePages(cap(chunk.encoded) - previousBytes)
+				}
+			})
 		}
 		chunk.identity = cursor.identity
 		select {
 		case chunks <- chunk:
 		case <-ctx.Done():
-			return
 		}
+		p.chargePages(-cap(chunk.encoded))
 	}
 }
 

@@ -20,6 +20,7 @@ const maxShortSelectRows = 16
 func (t *Table) newPlanRead(plan *aggregate.Plan, selection Selection) (*partitionedRead, error) {
 	encoded, err := plan.Encode()
 	read := &partitionedRead{table: t, selection: selection, ranges: plan.Ranges, isReverse: plan.IsReverse, isSequential: plan.Limit > 0, method: rpc.MethodSelect}
+	read.chargeMemory = plan.ChargeMemory
 	read.appendRequest = func(scan *clientrpc.ScanRequest, payload []byte) []byte {
 		request := clientrpc.SelectRequest{Plan: encoded, Ranges: read.findRanges(scan.Range), Scan: *scan}
 		if len(request.Ranges) == 0 { // A page has ended after the last range of its partition.

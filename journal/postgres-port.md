@@ -22,6 +22,16 @@ One option was to recognize the tools' statements by their text, which changes b
 
 Each tool's output must equal its output on PostgreSQL. Only the statistics of JDBC's `getIndexInfo` are left out, because the catalog has none. Superset shows no primary key, because it converts each list in SQLAlchemy's result to `None`.
 
+## Memory
+
+A gateway with the port divides the 3/4 of its budget that is for requests equally between Bigtable and SQL. The alternative, reservations in Bigtable's size classes, was not built: a sort or a cursor holds its memory for minutes, and would make every Bigtable call of that size wait and fail.
+
+SQL's half covers rows, pages, messages and prepared statements. A client may hold three times what remains free, and the same rule applies to connections. Fixed equal shares would need the number of clients, and would waste memory in the usual case of one.
+
+Pages are counted by their real size after they arrive. Reserving the largest page first would take 72 MiB for each aggregate over 32 regions, whose replies are a few kilobytes. So the requests in flight can overdraw the share, by one page for each query and server; no scan starts until that has drained.
+
+A timeout for a stalled reader would end a slow but legitimate export on an idle gateway. Instead a reservation that fails closes a connection that has not read its result for 10 s.
+
 ## CPU of a prepared read of one row
 
 The target is 80 µs in the gateway. These figures are from a virtual machine with a load average of 70 to 90, with pgbench as the caller, in six alternating runs.

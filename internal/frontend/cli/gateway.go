@@ -118,9 +118,10 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	}
 	logger := slog.New(slog.NewJSONHandler(&logOutput{output: os.Stderr}, nil))
 	followCertificate(dialCredentials, logger)
+	bigtableBudget, sqlBytes := budget.divideGatewayBudget(postgresListener != nil)
 	gateway, err := bigtable.Start(listener, bigtable.Config{
 		StateDirectory: f.stateDirectory, StateLifetime: stateLifetime, ExclusiveAddresses: f.exclusiveAddresses,
-		Client: config, TLS: credentials.NewListenConfig(), Budget: budget.newGatewayBudget(), Logger: logger,
+		Client: config, TLS: credentials.NewListenConfig(), Budget: bigtableBudget, Logger: logger,
 	})
 	if err != nil {
 		return err
@@ -128,7 +129,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	defer gateway.Close()
 	if postgresListener != nil {
 		defer postgres.Start(postgresListener, postgres.Config{
-			GetClient: gateway.GetCallerClient, TLS: credentials.NewListenConfig(), MemoryBytes: int64(budget-baseMemoryBytes) / 2, Logger: logger,
+			GetClient: gateway.GetCallerClient, TLS: credentials.NewListenConfig(), MemoryBytes: sqlBytes, Logger: logger,
 		}).Close()
 		logger.Info("serving SQL", "address", postgresListener.Addr().String())
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,16 +44,18 @@ func newSQLCommand() *cobra.Command {
 		previousLimit := debug.SetMemoryLimit(-1)
 		debug.SetMemoryLimit(min(previousLimit, int64(*memoryMiB)<<20+baseMemoryBytes))
 		defer debug.SetMemoryLimit(previousLimit)
-		session := sql.NewEngine(sql.Options{StatementMemoryBytes: int64(*memoryMiB) << 20}).NewSession(sql.SessionOptions{
-			Database: sql.NewDatabase(run.client), FindRelation: catalog.FindRelation,
+		session := sql.NewSession(sql.SessionOptions{
+			Database: sql.NewDatabase(run.client), FindRelation: catalog.FindRelation, StatementMemoryBytes: int64(*memoryMiB) << 20,
 			Extension: &catalog.Catalog{UserName: "regiondb", DatabaseName: "regiondb", ListTables: run.client.ListTables},
 		})
 		for _, parsed := range statements {
-			statement, err := session.Prepare(run.ctx, parsed, nil)
+			ctx, cancel := context.WithCancelCause(run.ctx)
+			defer session.StartTimeout(cancel)()
+			statement, err := session.Prepare(ctx, parsed, nil)
 			if err != nil {
 				return err
 			}
-			output := &resultPrinter{printer: run.printer, columns: statement.Columns, context: session.NewContext(run.ctx), table: tabwriter.NewWriter(run.output, 0, 0, 2, ' ', 0)}
+			output := &resultPrinter{printer: run.printer, columns: statement.Columns, context: session.NewContext(ctx), table: tabwriter.NewWriter(run.output, 0, 0, 2, ' ', 0)}
 			printRow := output.printAligned
 			if *isJSON {
 				printRow = output.printObject

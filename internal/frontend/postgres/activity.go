@@ -24,16 +24,18 @@ type activity struct {
 	queryStart, changeTime time.Time
 	transactionStatus      byte
 	// cancel is nil unless a statement is being prepared or executed.
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 }
 
 // beginActivity refuses a certificate that was revoked, which the servers cannot see.
-func (c *connection) beginActivity(query string, cancel context.CancelFunc) {
+func (c *connection) beginActivity(query string, cancel context.CancelCauseFunc) {
 	raiseError(value.InsufficientPrivilege, access.Authorize(c.identity, pb.Right_RIGHT_NONE, nil))
 	if len(query) > maxActivityQueryBytes {
 		query = strings.ToValidUTF8(query[:maxActivityQueryBytes], "") + "..."
 	}
 	now := time.Now()
+	c.stopTimeout = c.session.StartTimeout(cancel)
+	c.waitStartNanoseconds.Store(0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.activity.query, c.activity.cancel, c.activity.queryStart, c.activity.changeTime = query, cancel, now, now
@@ -41,9 +43,11 @@ func (c *connection) beginActivity(query string, cancel context.CancelFunc) {
 
 // endActivity returns the time since beginActivity.
 func (c *connection) endActivity() time.Duration {
+	c.stopTimeout()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.activity.cancel, c.activity.changeTime = nil, time.Now()
+	c.waitStartNanoseconds.Store(c.activity.changeTime.UnixNano())
 	return c.activity.changeTime.Sub(c.activity.queryStart)
 }
 
@@ -55,7 +59,7 @@ func (c *connection) getActivity() activity {
 
 func (c *connection) cancelQuery() {
 	if cancel := c.getActivity().cancel; cancel != nil {
-		cancel()
+		cancel(nil)
 	}
 }
 

@@ -179,8 +179,8 @@ func (r *binaryReader) readValue(c *value.Context) value.Value {
 // readNumeric returns the text form. Like PostgreSQL, it drops the digits beyond the scale.
 func (r *binaryReader) readNumeric() string {
 	groupCount, weight, sign, scale := r.readInteger(2), r.readInteger(2), r.readInteger(2), r.readInteger(2)
-	if sign != 0 && sign != negativeSign {
-		panic(value.Unsupportedf("a numeric that is NaN or infinite"))
+	if sign != 0 && sign != negativeSign || max(weight, -weight, scale/groupDigitCount) > 500 {
+		panic(value.Unsupportedf("a numeric that is NaN or infinite, or has more than 2000 digits,"))
 	}
 	r.checkFormat(groupCount >= 0 && scale >= 0)
 	digits := []byte(strings.Repeat("0000", int(max(0, -weight))))

@@ -12,10 +12,12 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -36,7 +38,7 @@ const (
 
 // reportedSettings are sent at the start. The first variableSettingCount are sent again when they change.
 var reportedSettings = [...]string{
-	"TimeZone", "application_name", "DateStyle", "IntervalStyle", "client_encoding", "server_encoding",
+	"application_name", "TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "server_encoding",
 	"server_version", "integer_datetimes", "standard_conforming_strings", "is_superuser",
 }
 
@@ -49,6 +51,8 @@ type connection struct {
 	ctx       context.Context
 	terminate context.CancelFunc
 	socket    net.Conn
+	// closed is closed when the connection holds no more memory.
+	closed chan struct{}
 	// stream is socket, or TLS on it.
 	stream net.Conn
 	output []byte
@@ -63,7 +67,12 @@ type connection struct {
 	reportedValues [len(reportedSettings)]string
 	statements     map[string]*preparedStatement
 	portals        map[string]*portal
-	reservedBytes  int64
+	stopTimeout    func() bool
+
+	// share is nil until the server has the session.
+	share *clientShare
+	// waitStartNanoseconds is the Unix time since which the connection has waited for its caller, or 0.
+	reservedBytes, executionCount, waitStartNanoseconds atomic.Int64
 
 	// mutex protects activity, which other connections read.
 	mutex    sync.Mutex
@@ -72,16 +81,18 @@ type connection struct {
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 	c := &connection{
-		server: s, socket: socket, stream: transport.UseRawSyscalls(socket), startTime: time.Now(),
+		server: s, socket: socket, stream: transport.UseRawSyscalls(socket), startTime: time.Now(), closed: make(chan struct{}),
 		statements: map[string]*preparedStatement{}, portals: map[string]*portal{},
 	}
 	c.ctx, c.terminate = context.WithCancel(ctx)
 	context.AfterFunc(c.ctx, func() { socket.Close() })
 	defer func() {
-		c.terminate()
-		c.closePortals()
-		c.releaseMemory(c.reservedBytes)
-		s.removeSession(c)
+		if c.terminate(); c.share != nil {
+			c.endScope(0, false)
+			c.releaseMemory(c.reservedBytes.Load())
+			s.removeSession(c)
+		}
+		close(c.closed)
 	}()
 	if err := catchError(func() {
 		if c.startSession() {
@@ -164,9 +175,11 @@ func (c *connection) applyStartupMessage(startup *pgproto3.StartupMessage) {
 	// The certificate decides the rights, whatever user the caller names.
 	c.UserName = value.Name.Parse(nil, cmp.Or(c.identity.Name, startup.Parameters["user"])).GetText()
 	c.DatabaseName = value.Name.Parse(nil, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])).GetText()
-	database := callerDatabase{c.server, transport.Identity{Name: c.identity.Name, Role: c.identity.Role}}
-	c.ListTables = database.listTables
-	c.session = c.server.engine.NewSession(sql.SessionOptions{Database: database, FindRelation: findRelation, Extension: c, Deallocate: c.deallocateStatements})
+	c.ListTables = func(ctx context.Context) ([]client.TableInfo, error) { return c.getDatabase().client.ListTables(ctx) }
+	c.session = sql.NewSession(sql.SessionOptions{
+		Database: c, FindRelation: findRelation, Extension: c, EndScope: c.endScope,
+		StatementMemoryBytes: c.server.config.MemoryBytes / 2, ReserveMemory: func(byteCount int64) { c.reserveMemory(byteCount) },
+	})
 	for option := range strings.FieldsSeq(startup.Parameters["options"]) {
 		if option != "-c" {
 			name, text, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "--"), "-c"), "=")
@@ -198,7 +211,7 @@ func (c *connection) serveMessages() {
 			return
 		}
 		kind, bodyBytes := header[0], int(int32(binary.BigEndian.Uint32(header[1:])))-4
-		if bodyBytes < 0 || !strings.Contains("QPBDECHSF", string(rune(kind))) {
+		if bodyBytes < 0 || !strings.Contains("QPBDECHSFdcf", string(rune(kind))) {
 			panic(value.Errorf(protocolViolation, "invalid message of type %q with %d bytes", kind, bodyBytes))
 		}
 		_, _ = reader.Discard(len(header))
@@ -241,7 +254,7 @@ func (c *connection) receiveMessage(kind byte, source *io.LimitedReader) {
 		c.describeObject(decodeMessage[pgproto3.Describe](body))
 	case 'E':
 		message := decodeMessage[pgproto3.Execute](body)
-		c.executePortal(c.getPortal(message.Portal), message.MaxRows)
+		c.executePortal(c.getPortal(message.Portal), int64(int32(message.MaxRows)))
 	case 'C':
 		c.closeObject(decodeMessage[pgproto3.Close](body))
 	case 'F':
@@ -256,22 +269,6 @@ func decodeMessage[Message any, Pointer interface {
 	message := new(Message)
 	raiseError(protocolViolation, Pointer(message).Decode(body))
 	return message
-}
-
-// reserveMemory returns byteCount. One connection gets at most half of the memory for messages and statements.
-func (c *connection) reserveMemory(byteCount int64) int64 {
-	limitBytes := c.server.config.MemoryBytes / 4
-	if c.reservedBytes += byteCount; c.server.reservedBytes.Add(byteCount) > limitBytes || c.reservedBytes > limitBytes/2 {
-		c.releaseMemory(byteCount)
-		panic(value.Errorf(value.OutOfMemory, "statements, portals and messages need more than %d MiB in this connection or %d MiB in the gateway; "+
-			"close some, or raise the gateway's --memory-mib", limitBytes>>21, limitBytes>>20))
-	}
-	return byteCount
-}
-
-func (c *connection) releaseMemory(byteCount int64) {
-	c.reservedBytes -= byteCount
-	c.server.reservedBytes.Add(-byteCount)
 }
 
 func (c *connection) sendMessage(message pgproto3.BackendMessage) {
@@ -300,13 +297,11 @@ func (c *connection) reportSettings(settingCount int) {
 }
 
 func (c *connection) sendReady() {
+	c.session.EndImplicitTransaction()
 	status := c.session.GetTransactionStatus()
-	if status == 'I' {
-		c.closePortals()
-	}
 	c.reportSettings(variableSettingCount)
 	c.mutex.Lock()
-	c.activity.transactionStatus, c.activity.applicationName = status, c.reportedValues[1]
+	c.activity.transactionStatus, c.activity.applicationName = status, c.reportedValues[0]
 	c.mutex.Unlock()
 	c.sendMessage(&pgproto3.ReadyForQuery{TxStatus: status})
 	c.flushOutput()
@@ -314,6 +309,7 @@ func (c *connection) sendReady() {
 
 // flushOutput ends the connection, and with it the running query, if the write fails.
 func (c *connection) flushOutput() {
+	c.waitStartNanoseconds.Store(time.Now().UnixNano())
 	if _, err := c.stream.Write(c.output); err != nil {
 		c.terminate()
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,7 +49,7 @@ func exchangeMessages(t *testing.T, connection *pgconn.PgConn, requests messages
 		require.NoError(t, err)
 		if failure, isFailure := reply.(*pgproto3.ErrorResponse); isFailure {
 			replies = append(replies, failure.Code)
-		} else {
+		} else if _, isNotice := reply.(*pgproto3.NoticeResponse); !isNotice {
 			replies = append(replies, fmt.Sprintf("%T%v", reply, reply))
 		}
 		if _, isReady := reply.(*pgproto3.ReadyForQuery); isReady {
@@ -61,6 +62,11 @@ func TestMessagesEqualPostgres(t *testing.T) {
 	reference := postgrestest.Start(t)
 	_, connection := startWithoutCluster(t)
 	query := func(text string) messages { return messages{&pgproto3.Query{String: text}} }
+	execute := func(text string) messages {
+		return messages{&pgproto3.Parse{Query: text}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+	}
+	const showTime = "SELECT '2027-01-01 00:00Z'::timestamptz"
+	const copied = `(SELECT t AS "a,b", NULL AS n, 1.50 AS x FROM unnest(ARRAY['', 'a;b|c,d', '"q"', E'\\N\t\n\r\b', '\.']) t)`
 	series := &pgproto3.Parse{Name: "series", Query: "SELECT i, 6 / (6 - i) AS q FROM generate_series(1, $1::int) i"}
 	bindSeries := func(portal, end string) *pgproto3.Bind {
 		return &pgproto3.Bind{DestinationPortal: portal, PreparedStatement: "series", Parameters: [][]byte{[]byte(end)}}
@@ -84,6 +90,32 @@ func TestMessagesEqualPostgres(t *testing.T) {
 		query("SELECT 1"), query("COMMIT"), {&pgproto3.Execute{Portal: "d"}},
 		query("DEALLOCATE series"), query("DEALLOCATE series"), {series}, query("DEALLOCATE ALL"), {series},
 		{&pgproto3.Close{ObjectType: 'S', Name: "series"}, &pgproto3.Close{ObjectType: 'S', Name: "series"}, bindSeries("", "1")},
+
+		// The statements of a message, or up to Sync, are one transaction.
+		query("SET TIME ZONE 'Europe/Berlin'; SELECT 1 / i FROM generate_series(0, 0) i"), query(showTime),
+		query("SET LOCAL TIME ZONE 'Asia/Dubai'; " + showTime), query(showTime),
+		query("SET TIME ZONE 'Asia/Dubai'; BEGIN; ROLLBACK; " + showTime), query("SET TIME ZONE 'Asia/Dubai'; COMMIT; SELECT missing"), query(showTime),
+		slices.Concat(execute("SET TIME ZONE 'Asia/Tokyo'"), execute("SELECT missing")), query(showTime),
+		slices.Concat(execute("SET LOCAL TIME ZONE 'Asia/Tokyo'"), execute(showTime)), query(showTime),
+		{series, bindSeries("", "2"), &pgproto3.Execute{MaxRows: 1 << 31}}, {&pgproto3.CopyDone{}},
+		query("BEGIN"), {bindSeries("a", "4")}, query("SAVEPOINT s"), {bindSeries("b", "4")}, query("ROLLBACK TO s"),
+		{&pgproto3.Execute{Portal: "a", MaxRows: 1}, &pgproto3.Execute{Portal: "b"}}, query("ROLLBACK TO s; COMMIT; BEGIN"), {&pgproto3.Execute{Portal: "a"}},
+		{&pgproto3.Parse{Query: "ROLLBACK"}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}},
+
+		query("DECLARE c CURSOR FOR SELECT 1"), query("FETCH c"), query("CLOSE c"),
+		query(`BEGIN; DECLARE "C" NO SCROLL CURSOR WITHOUT HOLD FOR SELECT i FROM generate_series(1, 7) i; FETCH "C"; FETCH FORWARD 2 FROM "C"`),
+		{&pgproto3.Describe{ObjectType: 'P', Name: "C"}, &pgproto3.Execute{Portal: "C", MaxRows: 1}},
+		{&pgproto3.Parse{Query: `FETCH 2 IN "C"`}, &pgproto3.Bind{ResultFormatCodes: []int16{1}}, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{}},
+		query(`FETCH ALL "C"; FETCH "C"; CLOSE "C"; DECLARE "C" CURSOR FOR VALUES (1); DECLARE "C" CURSOR FOR VALUES (2)`), query(`FETCH "C"`), query("ROLLBACK"),
+		{&pgproto3.Parse{Query: "DECLARE h CURSOR WITH HOLD FOR SELECT generate_series(1, $1::int)"}, &pgproto3.Describe{ObjectType: 'S'}, &pgproto3.Bind{Parameters: [][]byte{[]byte("5")}}, &pgproto3.Execute{}},
+		query("FETCH h"), query("BEGIN; DECLARE g CURSOR WITH HOLD FOR SELECT 1; FETCH h; ROLLBACK; FETCH h"), query("FETCH g"), query("FETCH h"),
+		query("BEGIN; DISCARD TEMP; UNLISTEN *; DISCARD ALL"), query("ROLLBACK"), query("DISCARD ALL"), query("FETCH h"), {bindSeries("", "1")}, query(showTime),
+		query("DECLARE h CURSOR WITH HOLD FOR SELECT 1; CLOSE ALL; FETCH h"),
+
+		query("COPY " + copied + " TO STDOUT"), query("COPY " + copied + " TO STDOUT WITH CSV HEADER"), execute("COPY " + copied + " TO STDOUT (FORMAT csv, DELIMITER ';', HEADER false)"),
+		query("COPY " + copied + " TO STDOUT (DELIMITER '|', HEADER)"), query(`COPY (SELECT '\.') TO STDOUT CSV`), query("COPY (SELECT 1 / i FROM generate_series(-1, 0) i) TO STDOUT"),
+
+		query("SET statement_timeout = 20"), query("SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b"),
 	} {
 		assert.Equal(t, exchangeMessages(t, reference, requests), exchangeMessages(t, connection, requests), "exchange %d", index)
 	}

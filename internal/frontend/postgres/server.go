@@ -42,6 +42,7 @@ const (
 	duplicateCursor             = "42P03"
 	duplicateStatement          = "42P05"
 	tooManyConnections          = "53300"
+	invalidObjectState          = "55000"
 )
 
 // Config configures a Server.
@@ -50,7 +51,7 @@ type Config struct {
 	GetClient func(transport.Identity) (*client.Client, error)
 	// TLS secures the port. Nil selects plaintext.
 	TLS *tls.Config
-	// MemoryBytes is for the rows that running queries hold. A quarter as much again is for messages and prepared statements.
+	// MemoryBytes is for rows, pages, messages and prepared statements together.
 	MemoryBytes     int64
 	MaxSessionCount int
 	Logger          *slog.Logger
@@ -59,7 +60,6 @@ type Config struct {
 // Server is the PostgreSQL port of a gateway.
 type Server struct {
 	config  Config
-	engine  *sql.Engine
 	stop    context.CancelFunc
 	serving sync.WaitGroup
 	// reservedBytes is the sum of connection.reservedBytes.
@@ -67,8 +67,10 @@ type Server struct {
 	// databases maps a transport.Identity to its *clientDatabase.
 	databases sync.Map
 
-	mutex         sync.Mutex
-	sessions      map[uint32]*connection
+	mutex    sync.Mutex
+	sessions map[uint32]*connection
+	// shares has the clients with a session, by user name.
+	shares        map[string]*clientShare
 	lastProcessID uint32
 }
 
@@ -77,8 +79,7 @@ func Start(listener net.Listener, config Config) *Server {
 	config.MaxSessionCount = cmp.Or(config.MaxSessionCount, defaultMaxSessionCount)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2*sql.DefaultStatementMemoryBytes)
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{config: config, stop: stop, sessions: map[uint32]*connection{}}
-	s.engine = sql.NewEngine(sql.Options{StatementMemoryBytes: config.MemoryBytes / 2, TotalMemoryBytes: config.MemoryBytes})
+	s := &Server{config: config, stop: stop, sessions: map[uint32]*connection{}, shares: map[string]*clientShare{}}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	s.serving.Go(func() {
 		// The sockets beyond the sessions are for cancel requests and refusals.
@@ -118,9 +119,12 @@ func (s *Server) Close() {
 func (s *Server) addSession(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.sessions) >= s.config.MaxSessionCount {
-		panic(value.Errorf(tooManyConnections, "too many connections: the limit of a gateway is %d", s.config.MaxSessionCount))
+	share := cmp.Or(s.shares[c.UserName], &clientShare{})
+	if share.sessionCount >= shareFactor*(s.config.MaxSessionCount-len(s.sessions)) {
+		panic(value.Errorf(tooManyConnections, "too many connections: client %q has %d, and the gateway has %d of %d",
+			c.UserName, share.sessionCount, len(s.sessions), s.config.MaxSessionCount))
 	}
+	c.share, s.shares[c.UserName], share.sessionCount = share, share, share.sessionCount+1
 	for c.processID == 0 || s.sessions[c.processID] != nil {
 		s.lastProcessID = (s.lastProcessID + 1) % (1 << 31)
 		c.processID = s.lastProcessID
@@ -132,6 +136,9 @@ func (s *Server) removeSession(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.sessions, c.processID)
+	if c.share.sessionCount--; c.share.sessionCount == 0 {
+		delete(s.shares, c.UserName)
+	}
 }
 
 func (s *Server) findSession(processID uint32) *connection {
@@ -151,34 +158,26 @@ type clientDatabase struct {
 	client *client.Client
 }
 
-// callerDatabase asks for the caller's client at each use, because a new certificate of the gateway replaces it.
-type callerDatabase struct {
-	server *Server
-	// identity has no PublicKey.
-	identity transport.Identity
-}
-
-func (d callerDatabase) getCurrent() *clientDatabase {
-	current, err := d.server.config.GetClient(d.identity)
-	if err != nil {
-		panic(value.WrapError(value.SystemError, err))
-	}
-	if cached, isCached := d.server.databases.Load(d.identity); isCached && cached.(*clientDatabase).client == current {
+// getDatabase asks for the caller's client at each use, because a new certificate of the gateway replaces it.
+func (c *connection) getDatabase() *clientDatabase {
+	identity := transport.Identity{Name: c.identity.Name, Role: c.identity.Role}
+	current, err := c.server.config.GetClient(identity)
+	raiseError(value.SystemError, err)
+	if cached, isCached := c.server.databases.Load(identity); isCached && cached.(*clientDatabase).client == current {
 		return cached.(*clientDatabase)
 	}
 	opened := &clientDatabase{sql.NewDatabase(current), current}
-	d.server.databases.Store(d.identity, opened)
+	c.server.databases.Store(identity, opened)
 	return opened
 }
 
-func (d callerDatabase) FindSchema(ctx context.Context, tableName string, mustReload bool) (*schema.Schema, error) {
-	return d.getCurrent().FindSchema(ctx, tableName, mustReload)
+func (c *connection) FindSchema(ctx context.Context, tableName string, mustReload bool) (*schema.Schema, error) {
+	return c.getDatabase().FindSchema(ctx, tableName, mustReload)
 }
 
-func (d callerDatabase) SelectRows(ctx context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
-	return d.getCurrent().SelectRows(ctx, tableName, query)
-}
-
-func (d callerDatabase) listTables(ctx context.Context) ([]client.TableInfo, error) {
-	return d.getCurrent().client.ListTables(ctx)
+// SelectRows starts no scan while pages have overdrawn the memory.
+func (c *connection) SelectRows(ctx context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+	c.reserveMemory(0)
+	query.ChargeMemory = c.chargePages
+	return c.getDatabase().SelectRows(ctx, tableName, query)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -167,10 +168,10 @@ func TestSuspendedPortalsAreBoundedAndReadWhileTheOwnerFails(t *testing.T) {
 	runWithFixture(t, Config{MemoryBytes: 64 << 20}, func(t *testing.T, f *fixture) {
 		connection := f.openConnection(nil)
 		exchangeMessages(t, connection, messages{&pgproto3.Parse{Name: "all", Query: "SELECT meter_id FROM readings"}})
-		require.Empty(t, runQuery(connection, "BEGIN; SAVEPOINT s"))
+		require.Empty(t, runQuery(connection, "BEGIN"))
 		var replies []string
-		for index := range 20 {
-			require.Empty(t, runQuery(connection, "ROLLBACK TO s"))
+		for index := 0; index < 50 && !slices.Contains(replies, "53200"); index++ {
+			require.Empty(t, runQuery(connection, "SAVEPOINT s"))
 			name := fmt.Sprint(index)
 			replies = exchangeMessages(t, connection, messages{&pgproto3.Bind{DestinationPortal: name, PreparedStatement: "all"}, &pgproto3.Execute{Portal: name, MaxRows: 1}})
 		}

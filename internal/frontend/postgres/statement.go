@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/multigres/multigres/go/common/parser/ast"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -21,14 +22,14 @@ const (
 	suspendedPortalBytes = 1 << 20
 	// maxUnreservedTextBytes lets a connection at its limit run ROLLBACK or DEALLOCATE.
 	maxUnreservedTextBytes = 128
-	// maxColumnCount is PostgreSQL's limit.
-	maxColumnCount = 1664
-	maxRowBytes    = 64 << 20
+	maxRowBytes            = 64 << 20
 )
 
 type preparedStatement struct {
-	// Statement is emptyStatement if text has only comments.
+	// Statement is emptyStatement if text has only comments, or a command without a query.
 	*sql.Statement
+	// command, if set, is executed by the connection; see command.go.
+	command       ast.Node
 	text          string
 	reservedBytes int64
 }
@@ -41,9 +42,15 @@ type portal struct {
 	parameters    []value.Value
 	formats       formatCodes
 	reservedBytes int64
+	scopeID       int64
+	// isHeld lets the portal outlast the commit of its transaction.
+	isHeld bool
+	// copyFormat is set for COPY.
+	copyFormat *copyFormat
 
-	ctx    context.Context
-	cancel context.CancelFunc
+	// conversion is set by the first execution.
+	conversion value.Context
+	cancel     context.CancelCauseFunc
 	// remainingRowCount is how many more rows this Execute may send. It is negative without a limit.
 	remainingRowCount, rowCount int64
 	// resume and stop control the coroutine of an execution with a limit.
@@ -101,24 +108,27 @@ func (c *connection) runSimpleQuery(text string) {
 		if len(statement.ParameterTypes) > 0 {
 			panic(value.Errorf(value.UndefinedParameter, "there is no parameter $%d", len(statement.ParameterTypes)))
 		}
-		if statement.Columns != nil {
+		if c.getColumns(statement) != nil {
 			c.describeRows(statement, nil)
 		}
-		c.executePortal(&portal{statement: &preparedStatement{Statement: statement, text: text}}, 0)
+		c.executePortal(&portal{statement: statement}, 0)
 	}
 }
 
-func (c *connection) prepareStatement(text string, parsed sql.ParsedStatement, parameterTypes []*value.Type) *sql.Statement {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
+func (c *connection) prepareStatement(text string, parsed sql.ParsedStatement, parameterTypes []*value.Type) *preparedStatement {
+	c.session.CheckTransaction(parsed.Tree)
+	prepared := &preparedStatement{Statement: emptyStatement, text: text}
+	if prepared.command, parsed.Tree = splitCommand(parsed.Tree); parsed.Tree == nil {
+		return prepared
+	}
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	defer cancel(nil)
 	c.beginActivity(text, cancel)
 	defer c.endActivity()
-	statement, err := c.session.Prepare(ctx, parsed, parameterTypes)
+	var err error
+	prepared.Statement, err = c.session.Prepare(ctx, parsed, parameterTypes)
 	raiseError(value.SystemError, err)
-	if len(statement.Columns) > maxColumnCount {
-		panic(value.Errorf("54011", "the result has %d columns, and the limit is %d", len(statement.Columns), maxColumnCount))
-	}
-	return statement
+	return prepared
 }
 
 func (c *connection) parseStatement(message *pgproto3.Parse) {
@@ -133,21 +143,21 @@ func (c *connection) parseStatement(message *pgproto3.Parse) {
 			panic(value.Unsupportedf("the type with OID %d of parameter $%d", oid, index+1))
 		}
 	}
-	prepared := &preparedStatement{Statement: emptyStatement, text: message.Query}
-	prepared.reservedBytes = c.reserveMemory(estimateStatementBytes(message.Query) + int64(len(message.Name)+bytesPerTextByte*len(parameterTypes)))
+	reservedBytes := c.reserveMemory(estimateStatementBytes(message.Query) + int64(len(message.Name)+bytesPerTextByte*len(parameterTypes)))
 	defer func() {
 		if c.statements[message.Name] == nil {
-			c.releaseMemory(prepared.reservedBytes)
+			c.releaseMemory(reservedBytes)
 		}
 	}()
+	prepared := &preparedStatement{Statement: emptyStatement}
 	statements, err := sql.Parse(message.Query)
 	raiseError(value.SyntaxError, err)
 	if len(statements) > 1 {
 		panic(value.Errorf(value.SyntaxError, "cannot insert multiple commands into a prepared statement"))
 	} else if len(statements) == 1 {
-		prepared.Statement = c.prepareStatement(message.Query, statements[0], parameterTypes)
+		prepared = c.prepareStatement(message.Query, statements[0], parameterTypes)
 	}
-	c.statements[message.Name] = prepared
+	c.statements[message.Name], prepared.reservedBytes = prepared, reservedBytes
 	c.sendMessage(&pgproto3.ParseComplete{})
 }
 
@@ -168,14 +178,12 @@ func (c *connection) getPortal(name string) *portal {
 func (c *connection) bindPortal(message *pgproto3.Bind) {
 	if message.DestinationPortal == "" {
 		c.closePortal("")
-	} else if c.portals[message.DestinationPortal] != nil {
-		panic(value.Errorf(duplicateCursor, "portal %.64q already exists", message.DestinationPortal))
 	}
 	statement := c.getStatement(message.PreparedStatement)
 	if len(message.Parameters) != len(statement.ParameterTypes) {
 		panic(value.Errorf(protocolViolation, "got %d parameters, expected %d", len(message.Parameters), len(statement.ParameterTypes)))
 	}
-	p := &portal{statement: statement, parameters: make([]value.Value, len(message.Parameters)), formats: checkFormats(message.ResultFormatCodes, len(statement.Columns))}
+	p := &portal{statement: statement, parameters: make([]value.Value, len(message.Parameters)), formats: checkFormats(message.ResultFormatCodes, len(c.getColumns(statement)))}
 	c.ForgetTables() // A parameter of type regclass may name a new table.
 	formats, conversion := checkFormats(message.ParameterFormatCodes, len(p.parameters)), c.session.NewContext(c.ctx)
 	for index, field := range message.Parameters {
@@ -185,16 +193,23 @@ func (c *connection) bindPortal(message *pgproto3.Bind) {
 			p.parameters[index] = t.Parse(&conversion, string(field))
 		}
 	}
-	// A portal keeps its statement in memory, also after that is closed.
-	p.reservedBytes = c.reserveMemory(statement.reservedBytes + int64(len(message.DestinationPortal)+value.CountBytes(p.parameters...)))
-	c.portals[message.DestinationPortal] = p
+	c.addPortal(message.DestinationPortal, p)
 	c.sendMessage(&pgproto3.BindComplete{})
+}
+
+// addPortal reserves the portal's statement again, because it keeps that in memory after a Close.
+func (c *connection) addPortal(name string, p *portal) {
+	if c.portals[name] != nil {
+		panic(value.Errorf(duplicateCursor, "portal %.64q already exists", name))
+	}
+	p.reservedBytes = c.reserveMemory(estimateStatementBytes(p.statement.text) + int64(len(name)+value.CountBytes(p.parameters...)))
+	c.portals[name], p.scopeID = p, c.session.GetScopeID()
 }
 
 func (c *connection) describeObject(message *pgproto3.Describe) {
 	if message.ObjectType == 'P' {
 		p := c.getPortal(message.Name)
-		c.describeRows(p.statement.Statement, p.formats)
+		c.describeRows(p.statement, p.formats)
 		return
 	}
 	statement := c.getStatement(message.Name)
@@ -203,16 +218,17 @@ func (c *connection) describeObject(message *pgproto3.Describe) {
 		description.ParameterOIDs = append(description.ParameterOIDs, t.OID)
 	}
 	c.sendMessage(description)
-	c.describeRows(statement.Statement, nil)
+	c.describeRows(statement, nil)
 }
 
-func (c *connection) describeRows(statement *sql.Statement, formats formatCodes) {
-	if statement.Columns == nil {
+func (c *connection) describeRows(statement *preparedStatement, formats formatCodes) {
+	columns := c.getColumns(statement)
+	if columns == nil {
 		c.sendMessage(&pgproto3.NoData{})
 		return
 	}
-	fields := make([]pgproto3.FieldDescription, len(statement.Columns))
-	for index, column := range statement.Columns {
+	fields := make([]pgproto3.FieldDescription, len(columns))
+	for index, column := range columns {
 		fields[index] = pgproto3.FieldDescription{
 			Name: []byte(column.Name), DataTypeOID: column.Type.OID, DataTypeSize: column.Type.Size, TypeModifier: -1, Format: formats.getCode(index),
 		}
@@ -220,66 +236,89 @@ func (c *connection) describeRows(statement *sql.Statement, formats formatCodes)
 	c.sendMessage(&pgproto3.RowDescription{Fields: fields})
 }
 
-// executePortal sends at most maxRowCount rows, or all if that is zero.
-func (c *connection) executePortal(p *portal, maxRowCount uint32) {
-	if p.statement.Statement == emptyStatement {
+// executePortal sends at most maxRowCount rows, or all unless that is positive.
+func (c *connection) executePortal(p *portal, maxRowCount int64) {
+	switch {
+	case p.statement.command != nil:
+		c.sendMessage(&pgproto3.CommandComplete{CommandTag: []byte(c.executeCommand(p, maxRowCount))})
+	case p.statement.Statement == emptyStatement:
 		c.sendMessage(&pgproto3.EmptyQueryResponse{})
-		return
+	default:
+		isNew := p.cancel == nil
+		rowCount := c.advancePortal(p, maxRowCount)
+		if p.tag == "" {
+			c.sendMessage(&pgproto3.PortalSuspended{})
+			return
+		} else if !isNew && strings.HasPrefix(p.tag, "SELECT") { // The tag counts the rows of this message.
+			p.tag = "SELECT " + strconv.FormatInt(rowCount, 10)
+		}
+		c.sendMessage(&pgproto3.CommandComplete{CommandTag: []byte(p.tag)})
 	}
-	isNew := p.ctx == nil
+}
+
+// advancePortal returns the number of rows that it has sent. p.tag is empty until the statement has ended.
+func (c *connection) advancePortal(p *portal, maxRowCount int64) (rowCount int64) {
+	isNew, maySuspend := p.cancel == nil, maxRowCount > 0 && p.statement.Columns != nil
 	if isNew {
-		if maxRowCount > 0 && p.statement.Columns != nil {
+		if maySuspend {
 			p.reservedBytes += c.reserveMemory(suspendedPortalBytes)
 		}
-		p.ctx, p.cancel = context.WithCancel(c.ctx)
-	} else if c.session.GetTransactionStatus() == 'E' {
-		panic(value.Errorf(value.InFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
+		ctx, cancel := context.WithCancelCause(c.ctx)
+		p.conversion, p.cancel = c.session.NewContext(ctx), cancel
+	} else if c.session.CheckTransaction(nil); c.session.NewContext(c.ctx).Location != p.conversion.Location {
+		panic(value.Unsupportedf("continuing a portal or cursor in another time zone"))
 	}
 	c.beginActivity(p.statement.text, p.cancel)
-	p.remainingRowCount = int64(maxRowCount)
-	previousRowCount := p.rowCount
-	if isNew && maxRowCount == 0 {
-		c.runPortal(p, nil)
-	} else if isNew {
+	previousRowCount, isSuspended := p.rowCount, false
+	if p.remainingRowCount = maxRowCount; isNew && maySuspend {
 		p.resume, p.stop = iter.Pull(func(suspend func(struct{}) bool) { c.runPortal(p, suspend) })
+	} else if isNew {
+		c.runPortal(p, nil)
 	}
-	isSuspended := false
 	if p.resume != nil {
 		_, isSuspended = p.resume()
 	}
-	p.duration += c.endActivity()
-	if isSuspended {
-		c.sendMessage(&pgproto3.PortalSuspended{})
-		return
+	if p.duration += c.endActivity(); !isSuspended {
+		c.finishPortal(p)
 	}
-	c.finishPortal(p)
 	raiseError(value.SystemError, p.err)
-	if !isNew && strings.HasPrefix(p.tag, "SELECT") { // The tag counts the rows of this message.
-		p.tag = "SELECT " + strconv.FormatInt(p.rowCount-previousRowCount, 10)
-	}
-	c.sendMessage(&pgproto3.CommandComplete{CommandTag: []byte(p.tag)})
+	return p.rowCount - previousRowCount
 }
 
 func (c *connection) runPortal(p *portal, suspend func(struct{}) bool) {
-	conversion := c.session.NewContext(p.ctx)
-	p.tag, p.err = p.statement.Execute(p.ctx, p.parameters, func(row []value.Value) error {
-		c.sendRow(&conversion, p, row)
-		if p.rowCount, p.remainingRowCount = p.rowCount+1, p.remainingRowCount-1; p.remainingRowCount == 0 && !suspend(struct{}{}) {
+	c.executionCount.Add(1)
+	defer c.executionCount.Add(-1)
+	p.tag, p.err = p.statement.Execute(p.conversion.Context, p.parameters, func(row []value.Value) error {
+		c.sendRow(p, row)
+		p.rowCount, p.remainingRowCount = p.rowCount+1, p.remainingRowCount-1
+		if len(c.output) >= flushBytes {
+			c.chargePages(cap(c.output))
+			defer c.chargePages(-cap(c.output))
+			c.flushOutput()
+			if c.waitStartNanoseconds.Store(0); p.conversion.Err() != nil {
+				return context.Cause(p.conversion.Context)
+			}
+		}
+		if p.remainingRowCount == 0 && !suspend(struct{}{}) {
 			return sql.ErrStopped
 		}
-		if len(c.output) < flushBytes {
-			return nil
-		}
-		c.flushOutput()
-		return p.ctx.Err()
+		return nil
 	})
 }
 
 // sendRow encodes a DataRow in place, which pgproto3 would copy field by field.
-func (c *connection) sendRow(conversion *value.Context, p *portal, row []value.Value) {
+func (c *connection) sendRow(p *portal, row []value.Value) {
 	output := binary.BigEndian.AppendUint16(append(c.output, 'D', 0, 0, 0, 0), uint16(len(row)))
+	if p.copyFormat != nil {
+		output = append(c.output, 'd', 0, 0, 0, 0)
+	}
 	for index, field := range row {
-		if output = appendField(conversion, output, p.statement.Columns[index].Type, field, p.formats.getCode(index)); len(output) > maxRowBytes {
+		if t := p.statement.Columns[index].Type; p.copyFormat == nil {
+			output = appendField(&p.conversion, output, t, field, p.formats.getCode(index))
+		} else {
+			output = p.copyFormat.appendField(&p.conversion, output, t, field, index, len(row))
+		}
+		if len(output) > maxRowBytes {
 			panic(value.Errorf(value.ProgramLimitExceeded, "a row of the result has more than %d bytes", maxRowBytes))
 		}
 	}
@@ -293,7 +332,7 @@ func (c *connection) finishPortal(p *portal) {
 		p.stop()
 	}
 	if p.cancel != nil {
-		p.cancel()
+		p.cancel(nil)
 	}
 	if p.duration >= slowQueryDuration {
 		c.server.config.Logger.Warn("slow query", "client", c.UserName, "pid", c.processID, "duration_ms", p.duration.Milliseconds(),
@@ -319,9 +358,12 @@ func (c *connection) closePortal(name string) {
 	}
 }
 
-func (c *connection) closePortals() {
-	for name := range c.portals {
-		c.closePortal(name)
+// endScope is sql.SessionOptions.EndScope.
+func (c *connection) endScope(firstScopeID int64, isCommitted bool) {
+	for name, p := range c.portals {
+		if p.scopeID >= firstScopeID && (!p.isHeld || !isCommitted) {
+			c.closePortal(name)
+		}
 	}
 }
 
@@ -329,19 +371,5 @@ func (c *connection) closeStatement(name string) {
 	if statement := c.statements[name]; statement != nil {
 		c.releaseMemory(statement.reservedBytes)
 		delete(c.statements, name)
-	}
-}
-
-// deallocateStatements is sql.SessionOptions.Deallocate.
-func (c *connection) deallocateStatements(name string) {
-	if name != "" {
-		c.getStatement(name)
-		c.closeStatement(name)
-		return
-	}
-	for name := range c.statements {
-		if name != "" {
-			c.closeStatement(name)
-		}
 	}
 }

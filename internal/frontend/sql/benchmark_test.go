@@ -68,7 +68,7 @@ func BenchmarkQueries(b *testing.B) {
 	require.NoError(b, err)
 	defer cluster.Close()
 	loadReadings(b, cluster)
-	session := NewEngine(Options{}).NewSession(SessionOptions{Database: NewDatabase(cluster)})
+	session := NewSession(SessionOptions{Database: NewDatabase(cluster)})
 	measure := func(name string, run func() (rowCount int, err error)) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

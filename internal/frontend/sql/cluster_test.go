@@ -60,7 +60,7 @@ func runCluster(t *testing.T, seed uint64, tables map[string]*testTable, run fun
 		for _, name := range slices.Sorted(maps.Keys(tables)) {
 			loadTable(t, clusterClient, name, tables[name])
 		}
-		run(t, cluster, clusterClient, NewEngine(Options{}).NewSession(SessionOptions{Database: NewDatabase(cluster.OpenClient())}))
+		run(t, cluster, clusterClient, NewSession(SessionOptions{Database: NewDatabase(cluster.OpenClient())}))
 	})
 }
 
@@ -79,7 +79,7 @@ func TestClusterEqualsPostgres(t *testing.T) {
 func TestPushdownChangesNoResult(t *testing.T) {
 	t.Parallel()
 	tables, generator := generateTables(*firstSeed), newQueryGenerator(*firstSeed+1<<32)
-	reference, cases := newMemorySession(Options{}, tables), make([]testCase, 500)
+	reference, cases := newMemorySession(SessionOptions{}, tables), make([]testCase, 500)
 	for index := range cases {
 		zone, text := pickItem(generator.random, testZones...), generator.generateQuery()
 		cases[index] = testCase{zone: zone, text: text, isRandom: true, expected: runQuery(t.Context(), reference, "SET TIME ZONE '"+zone+"'; "+text)}
@@ -188,7 +188,7 @@ func TestSumOfDoublesFailsOnlyOnOverflow(t *testing.T) {
 
 func TestQueriesInKeyOrderHoldOneMeterAtATime(t *testing.T) {
 	runCluster(t, 1, map[string]*testTable{"readings": generateTables(1)["readings"]}, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
-		session.engine = NewEngine(Options{StatementMemoryBytes: 40_000})
+		session.options.StatementMemoryBytes = 40_000
 		for text, expectedCode := range map[string]string{
 			"SELECT meter_id, date_trunc('minute', time), sum(kwh) FROM readings GROUP BY 1, 2":     "",
 			"SELECT meter_id + 0, date_trunc('minute', time), sum(kwh) FROM readings GROUP BY 1, 2": value.OutOfMemory,

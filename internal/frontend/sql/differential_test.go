@@ -154,13 +154,13 @@ func runSeeds(t *testing.T, randomCount int, run func(t *testing.T, seed uint64,
 func TestEvaluatorEqualsPostgres(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 2000, func(t *testing.T, _ uint64, tables map[string]*testTable, cases []testCase) {
-		checkCases(t, newMemorySession(Options{}, tables), cases)
+		checkCases(t, newMemorySession(SessionOptions{}, tables), cases)
 	})
 }
 
 func TestRegularExpressionsEqualPostgres(t *testing.T) {
 	t.Parallel()
-	connection, session, random := postgrestest.Start(t), newMemorySession(Options{}, nil), rand.New(rand.NewPCG(*firstSeed, 5))
+	connection, session, random := postgrestest.Start(t), newMemorySession(SessionOptions{}, nil), rand.New(rand.NewPCG(*firstSeed, 5))
 	tokens := strings.Fields(`a a b c K k ä 1 0 , - - . ^ $ | ( ) ( ) (?: [ ] [ ] [^ [a-c] [[:alpha:]] [:upper:] [:x:] : = * + ? { } {2} {1,} {0,2} {2,1} {01} \ \d \W \s \S \b \. \\ \- _`)
 	matchCount := 0
 	for range 3000 * *seedCount {

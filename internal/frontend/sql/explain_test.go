@@ -9,7 +9,7 @@ import (
 
 // The plans show that the servers do the work for each row. -rewrite updates them.
 func TestExplain(t *testing.T) {
-	session := newMemorySession(Options{}, generateTables(1))
+	session := newMemorySession(SessionOptions{}, generateTables(1))
 	session.disablesPushdown = false
 	datadriven.RunTest(t, "testdata/plans", func(t *testing.T, data *datadriven.TestData) string {
 		actual := runQuery(t.Context(), session, "EXPLAIN "+data.Input)

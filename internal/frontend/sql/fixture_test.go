@@ -122,12 +122,13 @@ type memoryDatabase struct {
 	rows   map[string][][]schema.Value
 }
 
-func newMemorySession(options Options, tables map[string]*testTable) *Session {
+func newMemorySession(options SessionOptions, tables map[string]*testTable) *Session {
 	database := memoryDatabase{tables, map[string][][]schema.Value{}}
 	for name, table := range tables {
 		database.rows[name] = table.listRows()
 	}
-	session := NewEngine(options).NewSession(SessionOptions{Database: database})
+	options.Database = database
+	session := NewSession(options)
 	session.disablesPushdown = true
 	return session
 }
@@ -158,6 +159,7 @@ type outcome struct {
 
 // runQuery returns the outcome of the last statement, or of the first that fails. parameters are text forms.
 func runQuery(ctx context.Context, session *Session, text string, parameters ...string) (result outcome) {
+	defer session.EndImplicitTransaction()
 	statements, err := Parse(text)
 	for index := 0; err == nil && index < len(statements); index++ {
 		result, err = runStatement(ctx, session, statements[index], parameters)

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// memoryGrantBytes is how much of the engine's budget a statement takes at a time.
+	// memoryGrantBytes is how much a statement reserves at a time. It may hold a quarter of that without a reservation.
 	memoryGrantBytes = 64 << 10
 	// rowOverheadBytes covers a row's entry in a slice or a map, and their unused capacity.
 	rowOverheadBytes = 64
@@ -15,32 +15,27 @@ const (
 
 // A memoryBudget counts the rows that one execution holds.
 type memoryBudget struct {
-	engine                  *Engine
+	options                 *SessionOptions
 	usedBytes, grantedBytes int64
 }
 
 func (m *memoryBudget) reserveBytes(byteCount int) {
-	if m.usedBytes += int64(byteCount); m.usedBytes > m.grantedBytes {
-		m.growGrant()
+	if m.usedBytes += int64(byteCount); m.usedBytes > m.grantedBytes+memoryGrantBytes/4 {
+		m.resizeGrant(min(m.usedBytes+memoryGrantBytes, m.options.StatementMemoryBytes))
 	}
 }
 
-func (m *memoryBudget) growGrant() {
-	options := &m.engine.options
-	growth := min(m.usedBytes+memoryGrantBytes, options.StatementMemoryBytes) - m.grantedBytes
-	if m.usedBytes > options.StatementMemoryBytes {
-		panic(value.Errorf(value.OutOfMemory, "the statement needs more than its %d MiB of memory to sort, group or join; narrow its WHERE clause or add LIMIT",
-			options.StatementMemoryBytes>>20))
+func (m *memoryBudget) resizeGrant(byteCount int64) {
+	if byteCount > 0 && byteCount < m.usedBytes {
+		panic(value.Errorf(value.OutOfMemory, "the statement needs more than its %d MiB of memory to sort, group or join; narrow its WHERE clause or add LIMIT", byteCount>>20))
 	}
-	m.grantedBytes += growth
-	if m.engine.grantedBytes.Add(growth) > options.TotalMemoryBytes {
-		panic(value.Errorf(value.OutOfMemory, "the running statements need more than their %d MiB of memory together; try again later", options.TotalMemoryBytes>>20))
+	if m.options.ReserveMemory != nil && byteCount != m.grantedBytes {
+		m.options.ReserveMemory(byteCount - m.grantedBytes)
 	}
+	m.grantedBytes = byteCount
 }
 
 func (m *memoryBudget) releaseBytes(byteCount int) { m.usedBytes -= int64(byteCount) }
-
-func (m *memoryBudget) returnGrant() { m.engine.grantedBytes.Add(-m.grantedBytes) }
 
 // doubleIfFull makes room for count items. append grows a large slice by a quarter, and so copies each item four times.
 func doubleIfFull[Item any](items []Item, count int) []Item {

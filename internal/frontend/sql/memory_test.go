@@ -30,10 +30,11 @@ func TestBudgetCoversTheLiveHeap(t *testing.T) {
 		texts = append(texts, "SELECT "+substring+" FROM (SELECT g || repeat(' ', 10000) AS t FROM generate_series(1, 300) g) s ORDER BY 1")
 	}
 	for _, text := range texts {
-		session := newMemorySession(Options{}, nil)
+		var grantedBytes int64
+		session := newMemorySession(SessionOptions{ReserveMemory: func(byteCount int64) { grantedBytes += byteCount }}, nil)
 		statement, initialBytes := prepareQuery(t, session, text), measureLiveBytes()
 		_, err := statement.Execute(t.Context(), nil, func([]value.Value) error {
-			assert.Less(t, measureLiveBytes()-initialBytes, session.engine.grantedBytes.Load()+slackBytes, text)
+			assert.Less(t, measureLiveBytes()-initialBytes, grantedBytes+slackBytes, text)
 			return ErrStopped
 		})
 		require.ErrorIs(t, err, ErrStopped, text)

@@ -22,7 +22,7 @@ const (
 )
 
 // ParsedStatement is the syntax tree of one statement. Sessions may share it.
-type ParsedStatement struct{ tree ast.Node }
+type ParsedStatement struct{ Tree ast.Node }
 
 // Parse returns the statements of text: none if it has only comments.
 func Parse(text string) (statements []ParsedStatement, err error) {
@@ -184,12 +184,7 @@ func removeParentheses(tree ast.Node) ast.Node {
 	}
 }
 
-// refuseIf panics if a statement uses a feature that the engine lacks.
-func refuseIf(isUsed bool, feature string) {
-	if isUsed {
-		panic(value.Unsupportedf("%s", feature))
-	}
-}
+func refuseIf(isUsed bool, feature string) { value.RefuseIf(isUsed, feature) }
 
 func mapSlice[From, To any](items []From, convert func(From) To) []To {
 	converted := make([]To, len(items))

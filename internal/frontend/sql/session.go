@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
@@ -22,27 +21,6 @@ import (
 
 // DefaultStatementMemoryBytes holds a sort or a join of about a million rows.
 const DefaultStatementMemoryBytes = 512 << 20
-
-// Options configure an Engine.
-type Options struct {
-	// StatementMemoryBytes limits the rows that one statement holds.
-	StatementMemoryBytes int64
-	// TotalMemoryBytes limits those of all running statements. The default is twice StatementMemoryBytes.
-	TotalMemoryBytes int64
-}
-
-// Engine holds what the sessions of a process share.
-type Engine struct {
-	options      Options
-	grantedBytes atomic.Int64
-}
-
-// NewEngine returns an engine without sessions.
-func NewEngine(options Options) *Engine {
-	options.StatementMemoryBytes = cmp.Or(options.StatementMemoryBytes, DefaultStatementMemoryBytes)
-	options.TotalMemoryBytes = cmp.Or(options.TotalMemoryBytes, 2*options.StatementMemoryBytes)
-	return &Engine{options: options}
-}
 
 // Column describes a column of a result or a virtual relation.
 type Column struct {
@@ -63,22 +41,28 @@ type SessionOptions struct {
 	FindRelation func(schemaName, name string) *VirtualRelation
 	// Extension is passed to functions as value.Context.Extension.
 	Extension any
-	// Deallocate, if set, closes a prepared statement of the protocol, or all of them if name is "".
-	Deallocate func(name string)
+	// StatementMemoryBytes limits the rows that one statement holds. The default is DefaultStatementMemoryBytes.
+	StatementMemoryBytes int64
+	// ReserveMemory, if set, precedes each growth of those rows, and may panic with a *value.Error. A negative byteCount releases memory.
+	ReserveMemory func(byteCount int64)
+	// EndScope, if set, is called when a transaction ends or rolls back to a savepoint. That affects what was created with GetScopeID() >= firstScopeID.
+	EndScope func(firstScopeID int64, isCommitted bool)
 }
 
 // Session is the state of one connection: its settings and its transaction. It is not safe for concurrent use.
 //
 // A transaction reads no snapshot. It only fixes now(), scopes SET, and refuses statements after an error.
+// Without BEGIN, it lasts until EndImplicitTransaction or an error.
 type Session struct {
-	engine   *Engine
 	options  SessionOptions
 	defaults settings
 	sessionState
-	// savepoints is nil outside a transaction, and starts with the state at BEGIN.
-	savepoints       []savepoint
-	transactionStart time.Time
-	hasFailed        bool
+	// savepoints starts with the state at the start of the transaction.
+	savepoints []savepoint
+	scopeID    int64
+	// transactionStart is zero until a statement needs it.
+	transactionStart      time.Time
+	isExplicit, hasFailed bool
 	// disablesPushdown has scans return all rows and columns. Tests compare the two modes.
 	disablesPushdown bool
 }
@@ -87,7 +71,8 @@ type Session struct {
 type sessionState struct{ current, afterCommit settings }
 
 type savepoint struct {
-	name string
+	name    string
+	scopeID int64
 	sessionState
 }
 
@@ -95,16 +80,24 @@ type savepoint struct {
 const maxSavepointCount = 1000
 
 // NewSession returns a session in the time zone UTC. It needs no closing.
-func (e *Engine) NewSession(options SessionOptions) *Session {
-	defaults := settings{location: time.UTC}
-	return &Session{engine: e, options: options, defaults: defaults, sessionState: sessionState{defaults, defaults}}
+func NewSession(options SessionOptions) *Session {
+	options.StatementMemoryBytes = cmp.Or(options.StatementMemoryBytes, DefaultStatementMemoryBytes)
+	s := &Session{options: options, defaults: settings{location: time.UTC}}
+	s.ResetSettings()
+	return s
+}
+
+// ResetSettings returns to the defaults, and starts a transaction.
+func (s *Session) ResetSettings() {
+	s.sessionState, s.savepoints = sessionState{s.defaults, s.defaults}, s.savepoints[:0]
+	s.addSavepoint("")
 }
 
 // SetDefault assigns a setting as a startup parameter does, so that RESET returns to it.
 func (s *Session) SetDefault(name, text string) (err error) {
 	defer value.RecoverError(&err)
 	s.defaults = s.defaults.assignValue(name, text)
-	s.sessionState = sessionState{s.defaults, s.defaults}
+	s.ResetSettings()
 	return nil
 }
 
@@ -113,26 +106,69 @@ func (s *Session) GetSetting(name string) (_ string, exists bool) { return s.cur
 
 // NewContext returns the context for converting parameters and results, with the session's current time zone.
 func (s *Session) NewContext(ctx context.Context) value.Context {
-	now := s.transactionStart
-	if s.savepoints == nil {
-		now = time.Now()
+	if s.transactionStart.IsZero() {
+		s.transactionStart = time.Now()
 	}
-	return value.Context{Context: ctx, Location: s.current.location, Now: now.UnixMicro(), Session: s, Extension: s.options.Extension}
+	return value.Context{Context: ctx, Location: s.current.location, Now: s.transactionStart.UnixMicro(), Session: s, Extension: s.options.Extension}
 }
 
-// GetTransactionStatus returns the status of PostgreSQL's protocol: 'I' for idle, 'T' in a transaction, or 'E' in a failed one.
+// StartTimeout calls cancel after statement_timeout, unless stop is called first.
+func (s *Session) StartTimeout(cancel context.CancelCauseFunc) (stop func() bool) {
+	if s.current.timeout == 0 {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(s.current.timeout, func() { cancel(value.Errorf(value.QueryCanceled, "canceling statement due to statement timeout")) }).Stop
+}
+
+// GetTransactionStatus returns the status of PostgreSQL's protocol: 'I' for idle, 'T' after BEGIN, or 'E' in a failed transaction.
 func (s *Session) GetTransactionStatus() byte {
 	switch {
-	case s.savepoints == nil:
-		return 'I'
 	case s.hasFailed:
 		return 'E'
+	case s.isExplicit:
+		return 'T'
 	}
-	return 'T'
+	return 'I'
+}
+
+// GetScopeID returns a number that grows with each transaction and savepoint.
+func (s *Session) GetScopeID() int64 { return s.scopeID }
+
+// EndImplicitTransaction follows the last statement of a message, or the protocol's Sync.
+func (s *Session) EndImplicitTransaction() {
+	if !s.isExplicit {
+		s.endTransaction(true)
+	}
 }
 
 // FailTransaction records an error outside Prepare and Execute, such as one of Parse.
-func (s *Session) FailTransaction() { s.hasFailed = s.savepoints != nil }
+func (s *Session) FailTransaction() {
+	if s.hasFailed = s.isExplicit; !s.isExplicit {
+		s.endTransaction(false)
+	}
+}
+
+func (s *Session) addSavepoint(name string) {
+	s.scopeID++
+	s.savepoints = append(s.savepoints, savepoint{name, s.scopeID, s.sessionState})
+}
+
+// endScope keeps the first savepointCount savepoints. Unless isCommitted, it returns to the last of them.
+func (s *Session) endScope(savepointCount int, isCommitted bool) {
+	last := s.savepoints[savepointCount-1]
+	if s.savepoints, s.hasFailed = s.savepoints[:savepointCount], false; !isCommitted {
+		s.sessionState = last.sessionState
+	}
+	if s.options.EndScope != nil {
+		s.options.EndScope(last.scopeID, isCommitted)
+	}
+}
+
+func (s *Session) endTransaction(isCommitted bool) {
+	s.endScope(1, isCommitted)
+	s.current, s.savepoints, s.isExplicit, s.transactionStart = s.afterCommit, s.savepoints[:0], false, time.Time{}
+	s.addSavepoint("")
+}
 
 // recordError must be deferred before value.RecoverError.
 func (s *Session) recordError(err *error) {
@@ -141,7 +177,8 @@ func (s *Session) recordError(err *error) {
 	}
 }
 
-func (s *Session) checkTransaction(tree ast.Node) {
+// CheckTransaction panics if the transaction has failed, unless tree ends the failure.
+func (s *Session) CheckTransaction(tree ast.Node) {
 	control, isControl := tree.(*ast.TransactionStmt)
 	if s.hasFailed && (!isControl || !slices.Contains([]ast.TransactionStmtKind{ast.TRANS_STMT_COMMIT, ast.TRANS_STMT_ROLLBACK, ast.TRANS_STMT_ROLLBACK_TO}, control.Kind)) {
 		panic(value.Errorf(value.InFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
@@ -153,27 +190,23 @@ func (s *Session) executeTransactionControl(tree *ast.TransactionStmt) string {
 	refuseIf(tree.Chain, "AND CHAIN")
 	switch tree.Kind {
 	case ast.TRANS_STMT_BEGIN, ast.TRANS_STMT_START:
-		if checkTransactionModes(tree.Options); s.savepoints == nil {
-			s.savepoints, s.transactionStart = []savepoint{{sessionState: s.sessionState}}, time.Now()
-		}
+		checkTransactionModes(tree.Options)
+		s.isExplicit = true
 		return map[bool]string{true: "BEGIN", false: "START TRANSACTION"}[tree.Kind == ast.TRANS_STMT_BEGIN]
 	case ast.TRANS_STMT_COMMIT, ast.TRANS_STMT_ROLLBACK:
 		isCommitted := tree.Kind == ast.TRANS_STMT_COMMIT && !s.hasFailed
-		if !isCommitted && s.savepoints != nil {
-			s.sessionState = s.savepoints[0].sessionState
-		}
-		s.current, s.savepoints, s.hasFailed = s.afterCommit, nil, false
+		s.endTransaction(isCommitted)
 		return map[bool]string{true: "COMMIT", false: "ROLLBACK"}[isCommitted]
 	}
 	refuseIf(tree.SavepointName == "", "a prepared transaction")
-	if s.savepoints == nil {
+	if !s.isExplicit {
 		panic(value.Errorf(value.NoActiveTransaction, "savepoints can only be used in transaction blocks"))
 	}
 	if tree.Kind == ast.TRANS_STMT_SAVEPOINT {
 		if len(s.savepoints) > maxSavepointCount {
 			panic(value.Errorf(value.ProgramLimitExceeded, "the transaction has more than %d savepoints", maxSavepointCount))
 		}
-		s.savepoints = append(s.savepoints, savepoint{tree.SavepointName, s.sessionState})
+		s.addSavepoint(tree.SavepointName)
 		return "SAVEPOINT"
 	}
 	for index, saved := range slices.Backward(s.savepoints) {
@@ -181,7 +214,7 @@ func (s *Session) executeTransactionControl(tree *ast.TransactionStmt) string {
 			s.savepoints = s.savepoints[:index]
 			return "RELEASE"
 		} else if saved.name == tree.SavepointName {
-			s.savepoints, s.sessionState, s.hasFailed = s.savepoints[:index+1], saved.sessionState, false
+			s.endScope(index+1, false)
 			return "ROLLBACK"
 		}
 	}

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -24,7 +23,7 @@ func prepareQuery(t testing.TB, session *Session, text string, parameterTypes ..
 }
 
 func TestUnsupportedStatementsAreRefused(t *testing.T) {
-	session := newMemorySession(Options{}, generateTables(1))
+	session := newMemorySession(SessionOptions{}, generateTables(1))
 	for _, text := range readQueries(t, "refused.sql") {
 		actual := runQuery(t.Context(), session, text)
 		assert.Equal(t, value.FeatureNotSupported, actual.errorCode, "%s: %v", text, actual)
@@ -33,7 +32,7 @@ func TestUnsupportedStatementsAreRefused(t *testing.T) {
 
 func TestSettingsAndTransactionsEqualPostgres(t *testing.T) {
 	t.Parallel()
-	connection, session := postgrestest.Start(t), newMemorySession(Options{}, nil)
+	connection, session := postgrestest.Start(t), newMemorySession(SessionOptions{}, nil)
 	for text := range strings.SplitSeq(`SET TIME ZONE 'Europe/Berlin'; SET timezone = '+03:30'; SET TIME ZONE -8; SET TIME ZONE 0; SET timezone TO 'gmt-2'; SET TIME ZONE LOCAL;`+
 		`BEGIN; SET TIME ZONE 'Asia/Tokyo'; ROLLBACK; START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY; SET TIME ZONE 'Asia/Tokyo'; SET LOCAL timezone = 'Asia/Dubai';`+
 		`SAVEPOINT a; SET TIME ZONE 5; SELECT 1 / 0; SELECT 1; RELEASE a; ROLLBACK TO a; RELEASE a; COMMIT; SET LOCAL timezone = 'UTC'; SAVEPOINT a;`+
@@ -48,7 +47,8 @@ func TestSettingsAndTransactionsEqualPostgres(t *testing.T) {
 }
 
 func TestStatementsBeyondLimitsFail(t *testing.T) {
-	session := newMemorySession(Options{StatementMemoryBytes: 4 << 20}, generateTables(1))
+	var grantedBytes int64
+	session := newMemorySession(SessionOptions{StatementMemoryBytes: 4 << 20, ReserveMemory: func(byteCount int64) { grantedBytes += byteCount }}, generateTables(1))
 	doubling, commonTables := "SELECT meter_id AS x FROM meters", "WITH t0 AS (SELECT 1 AS x)"
 	for level := range 60 {
 		doubling = "SELECT x + x AS x FROM (" + doubling + ") s"
@@ -85,7 +85,7 @@ func TestStatementsBeyondLimitsFail(t *testing.T) {
 	} {
 		actual := runQuery(t.Context(), session, testCase[0])
 		assert.Equal(t, testCase[1], actual.errorCode, "%.60s: %s", testCase[0], actual.errorMessage)
-		require.Zero(t, session.engine.grantedBytes.Load())
+		require.Zero(t, grantedBytes)
 	}
 	for text, expectedRow := range map[string]string{
 		"SELECT count(*) FROM meters WHERE false" + strings.Repeat(" OR meter_id = 42", 20_000):                     "1",
@@ -98,20 +98,8 @@ func TestStatementsBeyondLimitsFail(t *testing.T) {
 	}
 }
 
-func TestStatementsShareTheMemoryBudget(t *testing.T) {
-	session := newMemorySession(Options{StatementMemoryBytes: 4 << 20, TotalMemoryBytes: 6 << 20}, nil)
-	const text = "SELECT * FROM generate_series(1, 28000) g ORDER BY 1 DESC"
-	errStop := errors.New("stop")
-	_, err := prepareQuery(t, session, text).Execute(t.Context(), nil, func([]value.Value) error {
-		require.Contains(t, runQuery(t.Context(), session, text).errorMessage, "running statements")
-		return errStop
-	})
-	require.ErrorIs(t, err, errStop)
-	require.Len(t, runQuery(t.Context(), session, text).rows, 28000)
-}
-
 func TestResultStreamsUntilCanceled(t *testing.T) {
-	session := newMemorySession(Options{}, nil)
+	session := newMemorySession(SessionOptions{}, nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	_, err := prepareQuery(t, session, "SELECT * FROM generate_series(1, 1e18::bigint)").Execute(ctx, nil, func([]value.Value) error {
@@ -120,13 +108,10 @@ func TestResultStreamsUntilCanceled(t *testing.T) {
 	})
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorContains(t, err, value.QueryCanceled)
-	actual := runQuery(t.Context(), session, "SET statement_timeout = 10; SELECT count(*) FROM generate_series(1, 1e18::bigint)")
-	require.Equal(t, value.QueryCanceled, actual.errorCode)
-	require.Contains(t, actual.errorMessage, "statement timeout")
 }
 
 func TestParameterTypesAreDeclaredOrInferred(t *testing.T) {
-	session := newMemorySession(Options{}, generateTables(1))
+	session := newMemorySession(SessionOptions{}, generateTables(1))
 	statement := prepareQuery(t, session, "SELECT $4 FROM readings WHERE meter_id = $1 AND time > $2 AND pulses = ANY ($3) LIMIT $5", value.Int2)
 	require.Equal(t, []*value.Type{value.Int2, value.Timestamptz, value.Int8.Array, value.Text, value.Int8}, statement.ParameterTypes)
 	_, err := statement.Execute(t.Context(), nil, nil)
@@ -134,7 +119,7 @@ func TestParameterTypesAreDeclaredOrInferred(t *testing.T) {
 }
 
 func TestVirtualRelationHidesTable(t *testing.T) {
-	session := newMemorySession(Options{}, generateTables(1))
+	session := newMemorySession(SessionOptions{}, generateTables(1))
 	session.options.FindRelation = func(schemaName, name string) *VirtualRelation {
 		if schemaName == "public" || name != "feeders" {
 			return nil
@@ -153,7 +138,7 @@ func FuzzStatement(f *testing.F) {
 	tables["readings"].writes = tables["readings"].writes[:20]
 	f.Fuzz(func(t *testing.T, text string) {
 		for index, text := range []string{text, text, "EXPLAIN " + text} {
-			session := newMemorySession(Options{StatementMemoryBytes: 1 << 20}, tables)
+			session := newMemorySession(SessionOptions{StatementMemoryBytes: 1 << 20}, tables)
 			session.disablesPushdown = index == 0
 			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 			actual := runQuery(ctx, session, text)

@@ -169,7 +169,7 @@ func (s *Session) executeSet(tree *ast.VariableSetStmt) {
 	}
 	if assigned := assign(s.current); !tree.IsLocal {
 		s.current, s.afterCommit = assigned, assign(s.afterCommit)
-	} else if s.savepoints != nil {
+	} else {
 		s.current = assigned
 	}
 }

@@ -39,10 +39,10 @@ func newWriteError() *value.Error {
 func (s *Session) Prepare(ctx context.Context, parsed ParsedStatement, parameterTypes []*value.Type) (statement *Statement, err error) {
 	defer s.recordError(&err)
 	defer value.RecoverError(&err)
-	s.checkTransaction(parsed.tree)
-	statement, err = s.tryCachedSchemas(ctx, parsed.tree, parameterTypes)
+	s.CheckTransaction(parsed.Tree)
+	statement, err = s.tryCachedSchemas(ctx, parsed.Tree, parameterTypes)
 	if failure, isFailure := errors.AsType[*value.Error](err); isFailure && failure.Cause == nil && failure.Code != value.StatementTooComplex {
-		return s.bindStatement(ctx, parsed.tree, parameterTypes, true), nil // A column may be newer than the cache.
+		return s.bindStatement(ctx, parsed.Tree, parameterTypes, true), nil // A column may be newer than the cache.
 	}
 	return statement, err
 }
@@ -56,9 +56,6 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	statement := &Statement{session: s, tree: tree}
 	switch command := tree.(type) {
 	case *ast.VariableSetStmt, *ast.TransactionStmt:
-		return statement
-	case *ast.DeallocateStmt:
-		refuseIf(s.options.Deallocate == nil, "DEALLOCATE")
 		return statement
 	case *ast.VariableShowStmt:
 		statement.Columns = []Column{{findSetting(command.Name).name, value.Text}}
@@ -95,7 +92,7 @@ func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit 
 	session := s.session
 	defer session.recordError(&err)
 	defer value.RecoverError(&err)
-	session.checkTransaction(s.tree)
+	session.CheckTransaction(s.tree)
 	emitRow := func(row []value.Value) {
 		if err := emit(row); err != nil {
 			panic(value.WrapError(value.SystemError, err))
@@ -109,20 +106,10 @@ func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit 
 			return "RESET", nil
 		}
 		return "SET", nil
-	case *ast.DeallocateStmt:
-		if session.options.Deallocate(tree.Name); tree.IsAll {
-			return "DEALLOCATE ALL", nil
-		}
-		return "DEALLOCATE", nil
 	case *ast.VariableShowStmt:
 		text, _ := session.GetSetting(tree.Name)
 		emitRow([]value.Value{value.NewText(text)})
 		return "SHOW", nil
-	}
-	if timeout := session.current.timeout; timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, timeout, value.Errorf(value.QueryCanceled, "canceling statement due to statement timeout"))
-		defer cancel()
 	}
 	s.followSchemas(ctx, false)
 	hasEmitted := false
@@ -158,9 +145,9 @@ func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, 
 	query := s.query
 	x := &execution{
 		Context: s.session.NewContext(ctx), slots: make([]value.Value, query.slotCount), isCached: make([]bool, query.slotCount),
-		memory: &memoryBudget{engine: s.session.engine},
+		memory: &memoryBudget{options: &s.session.options},
 	}
-	defer x.memory.returnGrant()
+	defer x.memory.resizeGrant(0)
 	for index, parameter := range query.parameters {
 		x.slots[parameter.slot] = parameters[index]
 	}

@@ -43,6 +43,10 @@ type Select struct {
 
 	GroupKeys  []Operand
 	Aggregates []Aggregate
+
+	// ChargeMemory, if set, counts the pages that the client holds, from any goroutine. A negative byteCount
+	// releases them. While it returns false, the client requests only the page that the caller needs next.
+	ChargeMemory func(byteCount int) (hasRoom bool)
 }
 
 // Operand is a column, or a function of a timestamp column. It is NULL if the column is.

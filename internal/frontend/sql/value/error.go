@@ -75,6 +75,13 @@ func Unsupportedf(format string, arguments ...any) *Error {
 	return Errorf(FeatureNotSupported, format+" is not supported", arguments...)
 }
 
+// RefuseIf panics if a statement uses a feature that the engine lacks.
+func RefuseIf(isUsed bool, feature string) {
+	if isUsed {
+		panic(Unsupportedf("%s", feature))
+	}
+}
+
 // WrapError returns cause with a SQLSTATE: its own, that of a cancellation, or else code.
 func WrapError(code string, cause error) *Error {
 	if wrapped, isWrapped := errors.AsType[*Error](cause); isWrapped {
