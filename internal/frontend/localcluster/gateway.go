@@ -58,7 +58,8 @@ func (c *Cluster) startGateway(ctx context.Context) error {
 
 // Gateway is a plaintext gateway on loopback that belongs to no Cluster.
 type Gateway struct {
-	Address   string
+	Address, PostgresAddress string
+
 	directory string
 	ports     portAllocator
 	process   *child
@@ -80,12 +81,12 @@ func StartGateway(ctx context.Context, seeds []string, certificateDirectory stri
 	if err != nil {
 		return nil, err
 	}
-	if err := g.ports.allocateAddresses(&g.Address); err != nil {
+	if err := g.ports.allocateAddresses(&g.Address, &g.PostgresAddress); err != nil {
 		return nil, err
 	}
 	logPath := filepath.Join(g.directory, "gateway.log")
-	g.process, err = startChild(Options{Executable: executable}, logPath, []string{
-		RoleGateway, "--listen", g.Address, "--cluster", strings.Join(seeds, ","),
+	g.process, err = startChild(Options{Executable: executable, Environment: []string{"GOMAXPROCS="}}, logPath, []string{
+		RoleGateway, "--listen", g.Address, "--postgres-listen", g.PostgresAddress, "--cluster", strings.Join(seeds, ","),
 		"--certs", certificateDirectory, "--plaintext", "--memory-mib", strconv.Itoa(defaultMemoryMiB),
 	})
 	if err != nil {
@@ -96,7 +97,7 @@ func StartGateway(ctx context.Context, seeds []string, certificateDirectory stri
 			output, _ := os.ReadFile(logPath)
 			return permanentError{fmt.Errorf("process exited: %s", output)}
 		}
-		return probeListener(g.Address)
+		return errors.Join(probeListener(g.Address), probeListener(g.PostgresAddress))
 	})
 }
 

@@ -23,8 +23,8 @@ func (v *Values) matchDecimal(value []byte, column int, writeCounter uint32) boo
 	return string(v.appendDecimal(buffer[:0], column, writeCounter)) == string(value)
 }
 
-// parseDecimalDigits inverts appendDecimal. Its result for other text is arbitrary.
-func parseDecimalDigits(value []byte) (number uint64) {
+// ParseNumber inverts appendDecimal. Its result for other text is arbitrary.
+func ParseNumber(value []byte) (number uint64) {
 	for _, character := range value {
 		if character != '.' {
 			number = 10*number + uint64(character-'0')

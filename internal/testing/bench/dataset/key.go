@@ -18,6 +18,8 @@ const (
 	statusSuffix     = "status"
 	firstReadingTime = 1_700_000_100
 
+	// KeyTemplate describes the keys of readings in a table's schema.
+	KeyTemplate = "{meter_id:10}#{time:unix}"
 	// KeyBytes is the length of a reading's key.
 	KeyBytes = prefixBytes + digitCount
 	// Status is the Reading of a meter's status row, which sorts last.
@@ -83,7 +85,22 @@ func (d *Dataset) AppendKey(buffer []byte, row Row) []byte {
 	if row.Reading == Status {
 		return append(buffer, statusSuffix...)
 	}
-	return appendDigits(buffer, firstReadingTime+row.Reading*d.IntervalSeconds)
+	return appendDigits(buffer, d.GetKeyTime(row.Reading))
+}
+
+// GetKeyTime returns the Unix seconds in the key of a reading.
+func (d *Dataset) GetKeyTime(reading int) int { return firstReadingTime + reading*d.IntervalSeconds }
+
+// FormatColumns returns the columns of a table's schema, for decimal values or those of 8 bytes.
+func (d *Dataset) FormatColumns() string {
+	columns, typeName := "meter_id bigint, time timestamptz", "bigint binary"
+	if d.isDecimal {
+		typeName = "numeric"
+	}
+	for _, qualifier := range d.Qualifiers {
+		columns += fmt.Sprintf(", %s %s", qualifier, typeName)
+	}
+	return columns
 }
 
 // AppendAbsentKey appends a key that is never written and directly follows the

@@ -95,6 +95,9 @@ func (v *Values) getMeasurement(column, offset int) uint64 {
 	}
 }
 
+// GetNumber returns the first version of a decimal value without its point, or of a value of 8 bytes. A write adds its counter.
+func (v *Values) GetNumber(column int) uint64 { return v.getMeasurement(column, 0) }
+
 // Append appends the value that the write with writeCounter gives a column.
 func (v *Values) Append(buffer []byte, column int, writeCounter uint32) []byte {
 	if v.isDecimal {
@@ -130,7 +133,7 @@ func (v *Values) Match(value []byte, column int, writeCounter uint32) bool {
 // FindWriteCounter returns the lowest write counter that produces value.
 func (v *Values) FindWriteCounter(value []byte, column int) (writeCounter uint32, isValid bool) {
 	if v.isDecimal {
-		writeCounter = uint32(parseDecimalDigits(value) - v.getMeasurement(column, 0))
+		writeCounter = uint32(ParseNumber(value) - v.getMeasurement(column, 0))
 	} else {
 		writeCounter = uint32(v.subtractMeasurement(value, column, 0, 0))
 	}

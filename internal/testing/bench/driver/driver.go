@@ -109,6 +109,19 @@ type Store interface {
 	GetCoordinatorRequestCount() int64
 }
 
+// QueryStore is an optional part of a Store that has SQL.
+type QueryStore interface {
+	// OpenQueries gives the table a schema with that key template and those columns.
+	OpenQueries(ctx context.Context, table, key, columns string) (QueryClient, error)
+}
+
+// QueryClient is safe for concurrent use.
+type QueryClient interface {
+	// Query visits each row of a statement's result. Its fields are text, or nil for NULL.
+	Query(ctx context.Context, text string, visit func(fields [][]byte)) error
+	GatewayStore
+}
+
 // GatewayStore is an optional part of a Store whose clients call a process of its own.
 type GatewayStore interface {
 	GetGatewayCPUSeconds() float64

@@ -49,7 +49,8 @@ type Generator struct {
 	dataset   *dataset.Dataset
 	partition dataset.Partition
 	oracle    *oracle.Oracle
-	// recorder belongs to the latest trial.
+	// queries and recorder belong to the latest trial.
+	queries  driver.QueryClient
 	recorder atomic.Pointer[measure.Recorder]
 }
 

@@ -153,8 +153,7 @@ func (w *worker) prepareRangeScan() driver.Scan {
 
 // scanMeters reads the same readings of consecutive meters, with one scan after another.
 func (w *worker) scanMeters(ctx context.Context) error {
-	r, rowCount := &w.reader, w.request.RowCount
-	firstReading := max(0, min(w.sampleRow(w.request.Meter).Reading, w.oracle.GetReadingCount(w.request.Meter)-rowCount))
+	r, rowCount, firstReading := &w.reader, w.request.RowCount, w.sampleFirstReading()
 	for offset := range w.sampler.Operation.MeterCount {
 		meter := (w.request.Meter + offset) % w.dataset.Meters
 		expected := oracle.Scan{First: dataset.Row{Meter: meter, Reading: firstReading}, Last: dataset.Row{Meter: meter, Reading: firstReading + rowCount - 1}}

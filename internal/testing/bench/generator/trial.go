@@ -77,6 +77,12 @@ func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 		return Usage{}, err
 	}
 
+	if g.queries, err = g.openQueries(ctx); err != nil {
+		return Usage{}, err
+	} else if g.queries != nil {
+		defer g.queries.Close()
+	}
+
 	timer, err := newTimer(g.config)
 	if err != nil {
 		return Usage{}, err
@@ -141,6 +147,9 @@ func (g *Generator) getUsage(clientSets []*clientSet) Usage {
 	}
 	if store, hasGateway := g.store.(driver.GatewayStore); hasGateway {
 		usage.GatewayCPUSeconds = store.GetGatewayCPUSeconds()
+	}
+	if g.queries != nil {
+		usage.GatewayCPUSeconds += g.queries.GetGatewayCPUSeconds()
 	}
 	for _, set := range clientSets {
 		for _, client := range set.clients {

@@ -65,7 +65,7 @@ func (w *worker) isEcho() bool { return w.config.IsEcho || w.sampler.Operation.I
 func (w *worker) startWithCallback(ctx context.Context) bool {
 	client, hasCallbacks := w.client.(driver.CallbackClient)
 	operation, r := w.sampler.Operation, &w.reader
-	if !hasCallbacks || w.request.RowCount != 1 || operation.MeterCount > 1 ||
+	if !hasCallbacks || w.request.RowCount != 1 || operation.MeterCount > 1 || operation.Type.IsQuery() ||
 		operation.Type == workload.Scan || operation.Type == workload.ScanMeters || operation.Type == workload.DeleteRange {
 		return false
 	}
@@ -101,6 +101,8 @@ func (w *worker) sendBlocking(ctx context.Context) error {
 		return w.sendScan(ctx, w.prepareRangeScan())
 	case operationType == workload.ScanMeters:
 		return w.scanMeters(ctx)
+	case operationType.IsQuery():
+		return w.sendQuery(ctx)
 	case operationType == workload.GetLatest:
 		return w.sendScan(ctx, w.prepareGetLatest())
 	default:
@@ -112,7 +114,7 @@ func (w *worker) sendBlocking(ctx context.Context) error {
 func (w *worker) finishRequest(err error) {
 	w.outcome.Failure = err
 	switch operationType := w.sampler.Operation.Type; {
-	case err != nil || w.isEcho() || operationType == workload.ScanMeters:
+	case err != nil || w.isEcho() || operationType == workload.ScanMeters || operationType.IsQuery():
 	case operationType.IsWrite():
 		for _, write := range w.writes {
 			w.outcome.RowCount += write.RowCount
@@ -139,6 +141,11 @@ func (w *worker) sampleRow(meter int) dataset.Row {
 		return dataset.Row{Meter: meter, Reading: dataset.Status}
 	}
 	return dataset.Row{Meter: meter, Reading: w.sampler.SampleReading(w.random, w.oracle.GetReadingCount(meter))}
+}
+
+// sampleFirstReading draws the start of the request's readings, so that its meter has them all if possible.
+func (w *worker) sampleFirstReading() int {
+	return max(0, min(w.sampleRow(w.request.Meter).Reading, w.oracle.GetReadingCount(w.request.Meter)-w.request.RowCount))
 }
 
 // sampleOwnMeter draws a further meter of the request from the generator's partition.

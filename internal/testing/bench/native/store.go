@@ -37,6 +37,7 @@ func getStatus(ctx context.Context, admin *client.Client) (client.Status, error)
 
 // Store implements driver.Store.
 type Store struct {
+	target  Target
 	config  client.Config
 	network *countingNetwork
 }
@@ -61,7 +62,7 @@ func OpenStore(ctx context.Context, target Target) (*Store, error) {
 		network.isCoordinator[coordinator.Address] = true
 	}
 	config.Network = network
-	return &Store{config: config, network: network}, nil
+	return &Store{target: target, config: config, network: network}, nil
 }
 
 // OpenClient implements driver.Store.

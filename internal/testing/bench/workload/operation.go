@@ -16,6 +16,8 @@ const (
 	MultiGet    OperationType = "multi_get"
 	Scan        OperationType = "scan"
 	ScanMeters  OperationType = "scan_meters"
+	SQLCurve    OperationType = "sql_curve"
+	SQLTotals   OperationType = "sql_totals"
 	Append      OperationType = "append"
 	PutStatus   OperationType = "put_status"
 	Overwrite   OperationType = "overwrite"
@@ -28,9 +30,12 @@ func (t OperationType) IsSingleRowRead() bool {
 	return t == Get || t == GetStatus || t == GetLatest
 }
 
+// IsQuery reports whether the type is a statement in SQL.
+func (t OperationType) IsQuery() bool { return t == SQLCurve || t == SQLTotals }
+
 // IsWrite reports whether the type changes the table.
 func (t OperationType) IsWrite() bool {
-	return !t.IsSingleRowRead() && t != MultiGet && t != Scan && t != ScanMeters
+	return !t.IsSingleRowRead() && !t.IsQuery() && t != MultiGet && t != Scan && t != ScanMeters
 }
 
 // Distribution names a probability distribution over meters or readings.

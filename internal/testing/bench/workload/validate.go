@@ -88,7 +88,7 @@ func (w *Workload) validateFields() error {
 
 func (w *Workload) validateOperation(v *validator, index int) {
 	o := &w.Operations[index]
-	requireOneOf(v, "type", o.Type, Get, GetStatus, GetLatest, MultiGet, Scan, ScanMeters, Append, PutStatus, Overwrite, DeleteRow, DeleteRange)
+	requireOneOf(v, "type", o.Type, Get, GetStatus, GetLatest, MultiGet, Scan, ScanMeters, SQLCurve, SQLTotals, Append, PutStatus, Overwrite, DeleteRow, DeleteRange)
 	isDuplicate := slices.ContainsFunc(w.Operations[:index], func(other Operation) bool { return other.Name == o.Name })
 	v.requireValid(!isDuplicate, "name", o.Name, "a name that no other operation has")
 	requireBetween(v, "rate", o.Rate, 0, maxRate)
@@ -98,6 +98,7 @@ func (w *Workload) validateOperation(v *validator, index int) {
 	requireBetween(v, "rows.max", o.Rows.Max, o.Rows.Min, maxRowCount)
 	requireBetween(v, "meter_count", o.MeterCount, 1, min(w.Data.Meters, maxRowCount/max(1, o.Rows.Max)))
 	requireBetween(v, "row_delay_microseconds", o.RowDelayMicroseconds, 0, 10e6)
+	v.requireValid(!o.Type.IsQuery() || w.Data.ValueFormat == Decimal || w.Data.ValueBytes == 8, "type", o.Type, "only with decimal values or data.value_bytes=8")
 	if burst := o.Burst; burst != nil {
 		requireBetween(v, "burst.period_seconds", burst.PeriodSeconds, minPeriodSeconds, maxSeconds)
 		requireBetween(v, "burst.duration_seconds", burst.DurationSeconds, minPeriodSeconds, burst.PeriodSeconds)
@@ -108,8 +109,8 @@ func (w *Workload) validateOperation(v *validator, index int) {
 	requireType := func(isSet bool, field string, value any, types ...OperationType) {
 		v.requireValid(!isSet || slices.Contains(types, o.Type), field, value, fmt.Sprintf("only with type %q", types))
 	}
-	requireType(o.Rows.Max > 1, "rows.max", o.Rows.Max, Scan, ScanMeters, MultiGet, DeleteRange, Append)
-	requireType(o.MeterCount > 1, "meter_count", o.MeterCount, ScanMeters, Append)
+	requireType(o.Rows.Max > 1, "rows.max", o.Rows.Max, Scan, ScanMeters, SQLCurve, SQLTotals, MultiGet, DeleteRange, Append)
+	requireType(o.MeterCount > 1, "meter_count", o.MeterCount, ScanMeters, SQLCurve, SQLTotals, Append)
 	requireType(o.AbsentFraction > 0, "absent_fraction", o.AbsentFraction, Get, GetStatus, GetLatest, MultiGet)
 	requireType(o.Reverse, "reverse", o.Reverse, Scan)
 	requireType(o.RowDelayMicroseconds > 0, "row_delay_microseconds", o.RowDelayMicroseconds, Scan)
