@@ -49,13 +49,20 @@ type framePosition struct {
 	index int
 }
 
+// entryEncoder appends the request of the entry at index to payload.
+type entryEncoder func(payload []byte, index int, target clientrpc.Target) []byte
+
 // batch completes its entries in rounds. A round sends at most one frame to each
 // server and awaits them all. Each failed entry is then routed again by itself.
 type batch struct {
 	operation
-	method  rpc.Method
-	entries []batchEntry
-	encode  func(payload []byte, index int, target clientrpc.Target) []byte
+	callerContext context.Context
+	method        rpc.Method
+	entries       []batchEntry
+	encode        entryEncoder
+	// hasTurns is set from waitForTurns until the next round has sent its frames.
+	hasTurns bool
+	turns    []*rpc.Turn
 	// unresolvedKeys holds the rows of the writes that ended with an unknown outcome.
 	// A delayed attempt of such a write could overwrite any later one.
 	unresolvedKeys map[string]bool
@@ -67,17 +74,32 @@ type batch struct {
 	retry      retryPlan
 }
 
-// sendBatch sets the reply or the error of every entry that is not done. It stops
-// early once the replies exceed maxReplyBytes, and returns their size.
-func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry, maxReplyBytes int,
-	encode func(payload []byte, index int, target clientrpc.Target) []byte,
-) (replyBytes int) {
+// newBatch returns a batch without entries. The caller must call releaseBatch.
+func (t *Table) newBatch(ctx context.Context, method rpc.Method) batch {
 	window := rpc.WindowReadBatch
 	if method == rpc.MethodMutateBatch {
 		window = rpc.WindowWriteBatch
 	}
-	b := batch{operation: operation{table: t, ctx: ctx, progress: &bulkProgress{window: window}}, method: method, entries: entries, encode: encode}
-	defer b.releaseContext()
+	return batch{operation: operation{table: t, ctx: ctx, progress: &bulkProgress{window: window}}, method: method, callerContext: ctx}
+}
+
+func (b *batch) releaseBatch() {
+	b.finishTurns()
+	b.releaseContext()
+}
+
+// sendBatch is sendEntries for a new batch.
+func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry, maxReplyBytes int, encode entryEncoder) (replyBytes int) {
+	b := t.newBatch(ctx, method)
+	defer b.releaseBatch()
+	return b.sendEntries(entries, maxReplyBytes, encode)
+}
+
+// sendEntries sets the reply or the error of every entry that is not done. It stops
+// early once the replies exceed maxReplyBytes, and returns their size.
+func (b *batch) sendEntries(entries []batchEntry, maxReplyBytes int, encode entryEncoder) (replyBytes int) {
+	t, ctx := b.table, b.callerContext
+	b.entries, b.encode = entries, encode
 	for first := 0; first < len(entries) && b.replyBytes <= maxReplyBytes; {
 		if entries[first].isDone {
 			first++
@@ -99,6 +121,10 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 		}
 	}
 	return b.replyBytes
+}
+
+func (e *batchEntry) getTarget() clientrpc.Target {
+	return clientrpc.Target{Key: e.key, Before: e.isBeforeKey}
 }
 
 func (e *batchEntry) finishEntry(reply []byte, err error) {
@@ -143,7 +169,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			continue
 		}
 		var err error
-		entry.route, err = b.findRoute(clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
+		entry.route, err = b.findRoute(entry.getTarget())
 		if err != nil {
 			return frames, err
 		}
@@ -203,32 +229,45 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 	return frames, nil
 }
 
-// waitForTurns admits the batch as a whole, before it is encoded. If each frame waited by itself, an overloaded
+// waitForTurns admits the next round of rowCount rows as a whole. If each frame waited by itself, an overloaded
 // cluster would apply a part of every batch and complete none. All batches take their turns in one order.
-func (b *batch) waitForTurns(first int) (turns []*rpc.Turn, err error) {
+//
+// It should precede the allocation of the entries. Those of thousands of waiting batches would
+// lengthen each garbage collection, which delays the gets of the process.
+func (b *batch) waitForTurns(rowCount int, getTarget func(index int) clientrpc.Target) (err error) {
+	if b.hasTurns || b.progress.isBegun() {
+		return nil
+	}
+	b.hasTurns, rowCount = true, min(rowCount, batchWindowSize)
 	var sample [sampledEntryCount]route
-	owners, endIndex := sample[:0], min(first+batchWindowSize, len(b.entries))
-	for index := first; index < endIndex && !b.progress.isBegun(); index += 1 + (endIndex-first)/sampledEntryCount {
-		entry := &b.entries[index]
-		owner, _ := b.table.client.router.cache.Load().findRoute(b.table.name, clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
+	owners := sample[:0]
+	for index := 0; index < rowCount; index += 1 + rowCount/sampledEntryCount {
+		owner, _ := b.table.client.router.cache.Load().findRoute(b.table.name, getTarget(index))
 		owners = append(owners, owner)
 	}
 	slices.SortFunc(owners, func(a, b route) int { return cmp.Compare(a.location.ServerID, b.location.ServerID) })
 	for index := 0; index < len(owners) && err == nil; index++ {
 		if owner := &owners[index]; (index == 0 || owner.location.ServerID != owners[index-1].location.ServerID) && b.needsTurn(owner) {
 			var turn *rpc.Turn
-			turn, err = b.waitForTurn(owner, len(turns) > 0)
-			turns = append(turns, turn)
+			turn, err = b.waitForTurn(owner, len(b.turns) > 0)
+			b.turns = append(b.turns, turn)
 		}
 	}
-	return turns, err
+	return err
+}
+
+func (b *batch) finishTurns() {
+	for _, turn := range b.turns {
+		turn.FinishTurn()
+	}
+	b.hasTurns, b.turns = false, nil
 }
 
 // runRound exchanges the next attempts of the entries from index first. An error ends the batch.
 func (b *batch) runRound(first int) error {
 	b.retryRoute = nil
 	var frames map[*rpc.Client]*batchFrame
-	turns, err := b.waitForTurns(first)
+	err := b.waitForTurns(len(b.entries)-first, func(index int) clientrpc.Target { return b.entries[first+index].getTarget() })
 	if err == nil {
 		frames, err = b.buildFrames(first)
 	}
@@ -237,9 +276,7 @@ func (b *batch) runRound(first int) error {
 			frame.call.sendRequest(&b.operation, b.method, &frame.entries[0].route)
 		}
 	}
-	for _, turn := range turns {
-		turn.FinishTurn()
-	}
+	b.finishTurns()
 	for _, frame := range frames {
 		if err == nil { // What follows a refusal depends on the other replies.
 			frame.err = frame.call.awaitReply(&b.operation)

@@ -47,15 +47,22 @@ func (t *Table) MultiGet(ctx context.Context, keys [][]byte, selection *Selectio
 // maxBytes. It then returns the rows of only the first keys, possibly of none.
 func (t *Table) MultiGetUpTo(ctx context.Context, keys [][]byte, selection *Selection, maxBytes int) ([]Row, error) {
 	request := clientrpc.GetRequest{Selection: convertSelection(selection)}
-	entries := make([]batchEntry, len(keys))
-	for index, key := range keys {
+	for _, key := range keys {
 		request.Target.Key = key
 		if err := request.Validate(); err != nil {
 			return nil, t.wrapError("get row", key, err)
 		}
+	}
+	b := t.newBatch(ctx, rpc.MethodMultiGet)
+	defer b.releaseBatch()
+	if err := b.waitForTurns(len(keys), func(index int) clientrpc.Target { return clientrpc.Target{Key: keys[index]} }); err != nil {
+		return nil, t.wrapError("get row", keys[0], err)
+	}
+	entries := make([]batchEntry, len(keys))
+	for index, key := range keys {
 		entries[index].key = key
 	}
-	t.sendBatch(ctx, rpc.MethodMultiGet, entries, maxBytes, func(payload []byte, _ int, target clientrpc.Target) []byte {
+	b.sendEntries(entries, maxBytes, func(payload []byte, _ int, target clientrpc.Target) []byte {
 		request.Target = target
 		return request.Append(payload)
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -63,6 +64,12 @@ type BatchResult struct {
 // ones of its row fail too. The error wraps that of the first failed mutation, and matches
 // ErrOutcomeUnknown unless none of the mutations can have applied.
 func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]BatchResult, error) {
+	b := t.newBatch(ctx, rpc.MethodMutateBatch)
+	defer b.releaseBatch()
+	if err := b.waitForTurns(len(mutations), func(index int) clientrpc.Target { return clientrpc.Target{Key: mutations[index].key} }); err != nil {
+		err = fmt.Errorf("mutate %d rows in table %q: %w", len(mutations), t.name, err)
+		return slices.Repeat([]BatchResult{{Err: err}}, len(mutations)), err
+	}
 	entries, writes := make([]batchEntry, len(mutations)), make([]writeState, len(mutations))
 	for index, mutation := range mutations {
 		writes[index] = mutation.newWriteState()
@@ -72,7 +79,7 @@ func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]Batch
 			entries[index].finishEntry(nil, err)
 		}
 	}
-	t.sendBatch(ctx, rpc.MethodMutateBatch, entries, math.MaxInt, func(payload []byte, index int, target clientrpc.Target) []byte {
+	b.sendEntries(entries, math.MaxInt, func(payload []byte, index int, target clientrpc.Target) []byte {
 		request := clientrpc.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation, WriterToken: t.writerToken}
 		return request.Append(payload)
 	})
