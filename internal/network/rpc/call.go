@@ -90,6 +90,7 @@ func (c *Call) appendReply(code Code, payload []byte) {
 // ReserveGoroutine charges the call, until its answer, for a goroutine and a copy
 // of its payload. It reports false if the budget is exhausted.
 func (c *Call) ReserveGoroutine() bool {
+	c.conn.usedQuantumBytes -= len(c.Payload) - min(len(c.Payload), quantumOverheadBytes+len(c.Payload)/copiedBytesPerQuantumByte)
 	memory := &c.conn.memory
 	byteCount := max(memory.GetSize(), len(c.Payload)+GoroutineBytes)
 	// The call cannot wait, so frames that wait for its size class would starve it.

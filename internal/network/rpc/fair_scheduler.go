@@ -15,6 +15,9 @@ const (
 	passBytes = 16 << 10
 	// quantumOverheadBytes is the weight of a quantum's system calls.
 	quantumOverheadBytes = 64
+	// A frame that is only copied to a goroutine weighs about as much as a get. Bulk work therefore waits
+	// at its limiter, and not in the socket, where the connection's gets would wait behind it.
+	copiedBytesPerQuantumByte = 32
 	// One quantum in samplingPeriod yields although none waits, and so finds a long run queue.
 	samplingPeriod = 256
 )

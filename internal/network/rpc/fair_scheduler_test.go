@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,5 +97,51 @@ func TestManyConnectionsWithOneRequestEachLetOtherGoroutinesRun(t *testing.T) {
 		require.Less(t, handledCount.Load(), int64(connectionCount/2))
 		synctest.Wait()
 		require.EqualValues(t, connectionCount, handledCount.Load())
+	})
+}
+
+// backloggedConn is a connection of the event loop whose requests have all arrived.
+type backloggedConn struct {
+	resumedConn
+	requests *bytes.Buffer
+}
+
+func (c backloggedConn) WatchReadable(onReadable func(transport.LoopWorker) error) error {
+	return onReadable(c)
+}
+
+func (backloggedConn) Detach() {}
+
+func (backloggedConn) SetReadDeadline(time.Time) error { return nil }
+
+func (c backloggedConn) TryRead(buffer []byte) (int, error) {
+	return copy(buffer, c.requests.Next(len(buffer))), nil
+}
+
+func TestQueuedBulkFramesDelayNoLaterRequestOfTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameCount, payloadBytes = 5, 3 << 10
+		server := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(defaultBudgetBytes))
+		var isGetHandled atomic.Bool
+		server.Handle(MethodMultiGet, func(call *Call) {
+			call.ReserveGoroutine()
+			call.Detach().Reply(nil)
+		})
+		server.Handle(MethodGet, func(call *Call) {
+			isGetHandled.Store(true)
+			call.Reply(nil)
+		})
+		var requests []byte
+		for range frameCount {
+			requests = appendFrame(requests, header{kind: uint8(MethodMultiGet)}, make([]byte, payloadBytes))
+		}
+		conn, served := backloggedConn{requests: bytes.NewBuffer(appendFrame(requests, header{kind: uint8(MethodGet)}, nil))}, &serverConn{server: server}
+		served.call.conn = served
+		served.writer.attachConnection(conn, nil)
+		require.True(t, server.scheduler.yieldingBytes.TryAcquire(passBytes)) // No further quantum begins.
+		defer server.scheduler.yieldingBytes.Release(passBytes)
+		go func() { _ = served.readRequests(conn) }()
+		synctest.Wait()
+		require.True(t, isGetHandled.Load())
 	})
 }

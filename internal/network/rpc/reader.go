@@ -36,8 +36,8 @@ type frameHandler interface {
 type frameReader struct {
 	handler     frameHandler
 	nonBlocking transport.NonBlockingReader // or nil
-	// If fair is not nil, a read is limited to quantumBytes beyond the incomplete frame. Its waitForQuantum
-	// follows each readiness event, and with hasBacklog each full read that completed a frame.
+	// If fair is not nil, a read is limited to quantumBytes beyond the incomplete frame. Its beginQuantum
+	// follows each readiness event, and its waitForQuantum the full reads whose frames have used a quantum.
 	fair *serverConn
 	// setDeadline is nil, or sets the read deadline that enforces stallTimeout.
 	setDeadline func(time.Time) error
@@ -52,9 +52,8 @@ type frameReader struct {
 	skippedBytes int     // the unread part of a refused or spilled frame
 	// dueBytes are expected before the read deadline. Zero means that there is none.
 	dueBytes int
-	// hasWaited is the result of a waitForQuantum that no read has followed yet.
-	hasWaited     bool
-	lastReadBytes int
+	// hasWaited is the result of a beginQuantum that no read has followed yet.
+	hasWaited bool
 }
 
 // readFrames passes frames to the handler until conn or the handler fails.
@@ -76,7 +75,7 @@ func (r *frameReader) readAvailable(worker transport.LoopWorker) (err error) {
 	}
 	capacityBytes := readBytes
 	if r.fair != nil {
-		capacityBytes, r.hasWaited = blockingReadBytes, r.worker == nil && r.fair.waitForQuantum(r.lastReadBytes, false)
+		capacityBytes, r.hasWaited = blockingReadBytes, r.fair.beginQuantum(r.worker != nil)
 	}
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = r.readBatch(r.nonBlocking.TryRead, capacityBytes)
@@ -116,7 +115,7 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 	}
 	r.hasWaited = false
 	if byteCount > 0 {
-		b.data, r.lastReadBytes = b.data[:len(b.data)+byteCount], byteCount
+		b.data = b.data[:len(b.data)+byteCount]
 		isFullRead, bufferedBytes := byteCount == len(space), len(b.data)
 		var parseErr error
 		b.data, r.missingBytes, parseErr = parseFrames(b.data, r.handler)
@@ -128,8 +127,8 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 			r.leaveLoop()
 		}
 		hasHandledFrame := len(b.data) < bufferedBytes
-		if r.fair != nil && isFullRead && hasHandledFrame {
-			r.fair.waitForQuantum(byteCount, true)
+		if r.fair != nil && isFullRead && r.fair.usedQuantumBytes >= quantumBytes/2 {
+			r.fair.waitForQuantum()
 			r.handler.finishBatch() // What follows may block.
 		}
 		r.growForFrame(b)

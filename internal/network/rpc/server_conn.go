@@ -57,6 +57,8 @@ type serverConn struct {
 	memory    admission.Reservation // of the current frame
 	replies   *buffer               // inline replies of the current batch
 	isWatched bool                  // an unanswered call may have received ctx
+	// usedQuantumBytes is the weight of the frames since the connection began its quantum.
+	usedQuantumBytes int
 	// admissionMilliseconds is how long the current frame has waited for memory.
 	admissionMilliseconds uint32
 	// cancelPoll is nil, or ends the context of the latest poll.
@@ -123,6 +125,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 		return net.ErrClosed
 	}
 	c.isInBatch.Store(true)
+	c.usedQuantumBytes += headerBytes + len(payload)
 	call := &c.call
 	call.id, call.method, call.Payload = h.callID, Method(h.kind), payload
 	call.Timeout = time.Duration(h.timeoutMilliseconds) * time.Millisecond
@@ -205,13 +208,18 @@ func (c *serverConn) flushOutsideBatch() {
 	}
 }
 
-// waitForQuantum reports whether it has waited, and then the caller must call finishBatch.
-// That flushes the detached replies that arrived meanwhile.
-func (c *serverConn) waitForQuantum(expectedBytes int, hasBacklog bool) (hasWaited bool) {
-	if !hasBacklog && !c.server.scheduler.shouldYield() {
-		return false
+// beginQuantum reports whether it has waited, as waitForQuantum does. A worker of the event loop never waits.
+func (c *serverConn) beginQuantum(isInLoop bool) (hasWaited bool) {
+	if hasWaited = !isInLoop && c.server.scheduler.shouldYield(); hasWaited {
+		c.waitForQuantum()
 	}
+	c.usedQuantumBytes = 0
+	return hasWaited
+}
+
+// waitForQuantum must be followed by finishBatch, which flushes the detached replies that arrived meanwhile.
+func (c *serverConn) waitForQuantum() {
 	c.isInBatch.Store(true)
-	c.server.scheduler.waitForQuantum(expectedBytes)
-	return true
+	c.server.scheduler.waitForQuantum(c.usedQuantumBytes)
+	c.usedQuantumBytes = 0
 }
