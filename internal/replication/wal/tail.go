@@ -241,11 +241,11 @@ func (r *tailRecovery) waitUntilDecided() error {
 	var gracePeriodEnd <-chan time.Time
 	for {
 		awaited := r.listAwaitedServers()
-		switch isLive := func(serverID uint64) bool { return r.Directory.GetServer(serverID).GetLive() }; {
+		switch {
 		case len(awaited) > 0 && len(r.unanswered) == 0:
 			return r.newAbsenceError(awaited, r.listLackingServers())
 		case len(awaited) > 0:
-		case !slices.ContainsFunc(r.unanswered, isLive), r.hasSufficientAnswers():
+		case !slices.ContainsFunc(r.unanswered, r.isLivePeer), r.hasSufficientAnswers():
 			return nil
 		case gracePeriodEnd == nil:
 			gracePeriodEnd = time.After(sealGracePeriod)
@@ -257,6 +257,12 @@ func (r *tailRecovery) waitUntilDecided() error {
 			return nil
 		}
 	}
+}
+
+// isLivePeer excludes the log's writer, which the directory lists as live until its fence has committed.
+func (r *tailRecovery) isLivePeer(serverID uint64) bool {
+	server := r.Directory.GetServer(serverID)
+	return server.GetLive() && server.Incarnation != r.incarnation
 }
 
 // listAwaitedServers returns the servers on which the undecided segments depend.

@@ -181,6 +181,26 @@ func TestRecoveryDuringFenceStoresNothingForALiveIncarnation(t *testing.T) {
 	})
 }
 
+func TestRecoveryDuringFenceDoesNotWaitForTheSilentWriter(t *testing.T) {
+	runCluster(t, 4, 1, func(c *testCluster) {
+		c.killNode(c.nodes[3])
+		c.fenceNode(c.nodes[3])
+		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
+		log.writeRecords(10, 100)
+		c.fabric.Isolate(c.nodes[0].name)
+		c.killNode(c.nodes[0])
+		c.startNode(c.nodes[3]) // It is in no open segment, so only two servers answer the seal.
+		getEntry, start := log.freezeEntry(), time.Now()
+		time.AfterFunc(5*time.Millisecond, func() {
+			c.fenceNode(c.nodes[0])
+			close(fenced)
+		})
+		require.True(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, getEntry, fenced, nil))
+		require.Less(c, time.Since(start), sealGracePeriod)
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
 func TestRecoveryDuringFenceYieldsToALateCommitOfTheWriter(t *testing.T) {
 	runCluster(t, 5, 1, func(c *testCluster) {
 		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
