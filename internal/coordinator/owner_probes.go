@@ -82,13 +82,24 @@ func (p *ownerProbes) hasReplied(incarnation uint64) bool {
 	return time.Since(p.probes[incarnation].replyTime) < ownerReplyTimeout
 }
 
-// waitForReplies returns when every owner of planned has replied, or after ownerReplyDelay.
-func (p *ownerProbes) waitForReplies(ctx context.Context, planned []metastore.Region) {
-	ctx, cancel := context.WithTimeout(ctx, ownerReplyDelay)
+// waitForReplies returns when every owner of planned has a recent reply, or after timeout.
+func (p *ownerProbes) waitForReplies(ctx context.Context, planned []metastore.Region, timeout time.Duration) {
+	owners := collectOwners(planned)
+	p.startProbes(owners)
+	ctx, cancel := context.WithTimeout(ctx, min(timeout, ownerReplyTimeout/2)) // The other replies must still count.
 	defer cancel()
 	_ = p.replied.WaitUntil(ctx, func() bool { // The others are assigned by a later attempt.
-		return !slices.ContainsFunc(planned, func(region metastore.Region) bool { return !p.hasReplied(region.Route.Incarnation) })
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(owners)), func(owner uint64) bool { return !p.hasReplied(owner) })
 	})
+}
+
+// collectOwners returns the incarnations that the routes of regions name.
+func collectOwners(regions []metastore.Region) map[uint64]bool {
+	owners := map[uint64]bool{}
+	for _, region := range regions {
+		owners[region.Route.Incarnation] = true
+	}
+	return owners
 }
 
 // listSilentOwners returns the incarnations that have not replied within ownerReplyTimeout.

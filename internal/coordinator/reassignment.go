@@ -55,7 +55,7 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 		if !waitForClose(ctx, expired) {
 			return false
 		}
-		r.probes.waitForReplies(ctx, r.plan.NewRegions)
+		r.probes.waitForReplies(ctx, r.plan.NewRegions, ownerReplyDelay)
 		return r.assignRegions(ctx)
 	})
 }
@@ -65,11 +65,7 @@ func (r *reassignment) planRegions(ctx context.Context) {
 	r.updatePlan()
 	unconfirmed := r.findUnconfirmedRegions(ctx)
 	r.plan.OldRegions, r.plan.NewRegions = r.selectPlanned(func(_, region metastore.Region) bool { return !unconfirmed[region.Route.RegionId] })
-	owners := map[uint64]bool{}
-	for _, region := range r.plan.NewRegions {
-		owners[region.Route.Incarnation] = true
-	}
-	r.probes.startProbes(owners)
+	r.probes.startProbes(collectOwners(r.plan.NewRegions))
 }
 
 func (r *reassignment) selectPlanned(isSelected func(old, region metastore.Region) bool) (oldRegions, newRegions []metastore.Region) {

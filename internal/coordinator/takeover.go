@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
@@ -11,6 +12,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
+
+// batchedRegionDuration is about a third of what a region adds to a reassignment in batches. An incarnation
+// has one activation, which waits that long for a late successor.
+const batchedRegionDuration = 100 * time.Microsecond
 
 // attemptTakeover makes the first attempt to recover the log, and plans meanwhile. If the log becomes
 // final, the same transaction activates their successors. See journal/constant-time-takeover.md.
@@ -72,15 +77,18 @@ func (c clusterView) findLivePeers(owner uint64) map[uint64]bool {
 // and logTxn holds only if they were the seals of all open segments.
 func (r *reassignment) commitTakeover(ctx context.Context, confirmed <-chan struct{}, finalLog *pb.LogState, logTxn *metastore.Txn) bool {
 	r.announcePlan(finalLog)
-	waitContext, cancel := context.WithTimeout(ctx, ownerReplyDelay)
-	defer cancel()
-	if !waitForClose(waitContext, confirmed) {
+	announceTime := time.Since(r.progress.startTime)
+	if !waitForClose(ctx, confirmed) { // A reassignment in batches would wait for it too.
 		return false
 	}
-	r.probes.waitForReplies(waitContext, r.plan.NewRegions)
+	confirmTime := time.Since(r.progress.startTime)
+	r.probes.waitForReplies(ctx, r.plan.NewRegions, ownerReplyDelay+time.Duration(len(r.plan.NewRegions))*batchedRegionDuration)
+	replyTime := time.Since(r.progress.startTime)
 	_, regions := r.listRepliedRegions()
-	return len(regions) > 0 && r.recordAssignment(ctx, len(regions), r.recovery.store.ActivateSuccessors(ctx, r.incarnation, regions, logTxn)) &&
-		r.recovery.tracker.mirror.Sync(ctx) == nil
+	isActivated := len(regions) > 0 && r.recordAssignment(ctx, len(regions), r.recovery.store.ActivateSuccessors(ctx, r.incarnation, regions, logTxn))
+	r.recovery.logger.Info("takeover steps", "server", r.serverName, "announced_ms", announceTime.Milliseconds(), "confirmed_ms", confirmTime.Milliseconds(),
+		"replied_ms", replyTime.Milliseconds(), "planned_count", len(r.plan.NewRegions), "replied_count", len(regions))
+	return isActivated && r.recovery.tracker.mirror.Sync(ctx) == nil
 }
 
 // announcePlan lets the planned owners load their regions while the expiry and the routes are pending.

@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
@@ -118,6 +120,30 @@ func TestActivationOutlastsALeaderWhileNoManifestCommits(t *testing.T) {
 		require.Equal(t, 1, f.countActivations())
 		f.KillServer(f.findOwner("a"))
 		require.Equal(t, []string{"a=fed", "b=logged", "c=successor"}, f.scanTable())
+	})
+}
+
+// The other path takes over 2 s for 8,000 regions.
+func TestActivationOfManyRegionsWaitsForALateSuccessor(t *testing.T) {
+	runCluster(t, memcluster.Options{HasSupervisors: true}, func(t *testing.T, f *fixture) {
+		spec := client.TableSpec{Name: "many", Families: []client.Family{{Name: family}}}
+		for index := range 1599 {
+			spec.SplitKeys = append(spec.SplitKeys, fmt.Appendf(nil, "%04d", index))
+		}
+		require.NoError(t, f.client.CreateTable(t.Context(), spec))
+		time.Sleep(2 * time.Second)
+		incarnation := f.findServerRecord("server-1").Incarnation
+		regionCount := len(f.Servers["server-1"].GetCatalog().ListRoutesOf(incarnation, 0))
+		for _, name := range coordinatorNames {
+			f.Fabric.SetLinkDelay(name, "server-2", 55*time.Millisecond, 55*time.Millisecond)
+		}
+		f.KillServer("server-1")
+		time.Sleep(time.Second)
+		entry, err := metastore.GetEntry(t.Context(), f.Metastore, metastore.FormatKey("activation/", incarnation))
+		require.NoError(t, err)
+		activation := &pb.Activation{}
+		require.NoError(t, metastore.DecodeValue(entry, activation))
+		require.Equal(t, regionCount, len(activation.Entries)) //nolint:testifylint // Len would print every entry.
 	})
 }
 
