@@ -78,6 +78,16 @@ func (c *locationCache) isLive(connection *rpc.Client) bool {
 	return false
 }
 
+// isFailed reports whether connection is that of a server that is not live, and of no live one.
+func (c *locationCache) isFailed(connection *rpc.Client) bool {
+	for _, server := range c.servers {
+		if server.connection == connection {
+			return !c.isLive(connection)
+		}
+	}
+	return false
+}
+
 // unshareTables returns tables for a change. It copies the map once for each state.
 func (c *locationCache) unshareTables() map[string]cachedTable {
 	if c.sharesTables {

@@ -20,10 +20,10 @@ import (
 const (
 	// The first poll is due after a random delay between firstPollDelay and twice that, which
 	// keeps it out of a cold start. Each later one is due between minRenewalDelay and maxRenewalDelay
-	// after the last, when the requests that waited for a failover are answered.
+	// after the last, when the requests that waited for a failover are answered. A stall starts it earlier.
 	firstPollDelay  = 3 * time.Second
 	minRenewalDelay = 50 * time.Millisecond
-	maxRenewalDelay = 250 * time.Millisecond
+	maxRenewalDelay = time.Second
 )
 
 var errNoPollServer = errors.New("no server answers a probe")

@@ -56,8 +56,12 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, watc
 		} else if !wasStalled {
 			interval = 2 * catalog.StandingPollDuration
 		}
+		waitStart := time.Now()
 		if !clock.WaitForSignal(ctx, p.stalled, interval) {
 			break
+		}
+		if !wasStalled && p.waiterCount.Load() == 0 && !p.hasExpiredStall.Load() && time.Since(waitStart) < interval {
+			continue // The stalled request has its reply. After a failover, that is so for most clients.
 		}
 		if !wasStalled && !p.hasExpiredStall.Load() {
 			stallStart = time.Now()
@@ -205,6 +209,8 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 		candidates := slices.DeleteFunc(p.router.listCandidates(), func(connection *rpc.Client) bool { return isPending[connection] })
 		if roundCount >= maxIdleRoundCount-2 { // Every cached address may be stale.
 			p.router.moveSeedToFront(candidates)
+		} else { // A killed process still accepts connections, and each would cost a key share.
+			candidates = slices.DeleteFunc(candidates, p.router.cache.Load().isFailed)
 		}
 		for _, connection := range candidates[:min(len(candidates), hedgeCount)] {
 			startProbe(connection)

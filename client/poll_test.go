@@ -354,3 +354,13 @@ func TestFastFailoverCausesNoProbe(t *testing.T) {
 		require.Equal(t, initialProbeCount, cluster.probeCount.Load())
 	})
 }
+
+func TestStallThatHasEndedCausesNoProbe(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		table := openPollingTables(t, cluster, 1)[0]
+		initialProbeCount := cluster.probeCount.Load()
+		table.client.router.poller.recordStall(nil)
+		time.Sleep(time.Second)
+		require.Equal(t, initialProbeCount, cluster.probeCount.Load())
+	})
+}
