@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -88,7 +89,7 @@ func (n *incarnation) openRegions(regionIDs []uint64, stored []metastore.Region)
 // attemptToOpenRegions returns the ids of the regions that failed to open.
 func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastore.Region) (failedIDs []uint64) {
 	var group sync.WaitGroup
-	loader := n.server.newRegionLoader(len(regionIDs))
+	loader, startTime := n.server.newRegionLoader(len(regionIDs)), time.Now()
 	for index, regionID := range regionIDs {
 		group.Go(func() {
 			err := errNotAssigned
@@ -113,6 +114,9 @@ func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastor
 	}
 	group.Wait()
 	n.publishRegions()
+	if openedCount := len(regionIDs) - len(failedIDs); openedCount > 0 && stored[0].Route.GetCause() == pb.RouteCause_ROUTE_CAUSE_FAILURE {
+		n.server.logger.Info("took over regions", "region_count", openedCount, "duration", time.Since(startTime))
+	}
 	return failedIDs
 }
 

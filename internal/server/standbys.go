@@ -48,19 +48,17 @@ func (l regionLoader) loadRegion(ctx context.Context, route *pb.Route, manifest 
 	loaded, err := s.standbys.Promote(ctx, route, manifest, func(ctx context.Context, incarnation, position uint64) (region.LogReader, error) {
 		return l.logs.SkipPrefix(ctx, incarnation, position)
 	})
-	outcome := "promoted"
 	if err == nil {
 		s.promotionCount.Add(1)
-	} else {
-		outcome = err.Error()
-		finishReplay := l.logs.ExpectReplay(manifest)
-		l.replaySlots <- struct{}{}
-		loaded, err = s.engine.Open(ctx, route, manifest, l.logs)
-		<-l.replaySlots
-		finishReplay()
+		return loaded, nil // Log lines are written one at a time, so one for each would delay the last region.
 	}
+	promotionErr, finishReplay := err, l.logs.ExpectReplay(manifest)
+	l.replaySlots <- struct{}{}
+	loaded, err = s.engine.Open(ctx, route, manifest, l.logs)
+	<-l.replaySlots
+	finishReplay()
 	if err == nil && len(loaded.GetManifest().Logs) > 0 {
-		s.logger.Info("recovered region", "region", route.RegionId, "duration", time.Since(startTime), "standby", outcome)
+		s.logger.Info("recovered region", "region", route.RegionId, "duration", time.Since(startTime), "standby", promotionErr.Error())
 	}
 	return loaded, err
 }
