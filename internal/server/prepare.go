@@ -49,6 +49,7 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 	case isMove:
 		n.prepareRegions(request.Routes, []*pb.Manifest{request.Manifest}, nil)
 	case len(takeover.GetRoutes()) == len(takeover.GetManifests()) && len(takeover.GetRoutes()) == len(takeover.GetManifestRevisions()):
+		s.leases.BeginTakeover()
 		n.prepareRegions(takeover.GetRoutes(), takeover.GetManifests(), takeover)
 	}
 	return &pb.Empty{}, nil

@@ -110,6 +110,13 @@ func (a *Agent) GetSilenceTimeout() time.Duration {
 	return a.timeout.duration
 }
 
+// BeginTakeover raises this server's silence timeout to takeoverTimeout for takeoverPeriod.
+func (a *Agent) BeginTakeover() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.timeout.takeoverTime = takeoverPeriod
+}
+
 // GetWaitCount returns how many calls of WaitUntilValid have found the lease lapsed.
 func (a *Agent) GetWaitCount() uint64 { return a.waitCount.Load() }
 

@@ -76,9 +76,9 @@ func (l *replicaLink) sendHeartbeats(now time.Duration) {
 	agent := l.lessee.agent
 	request := heartbeat{incarnation: l.lessee.incarnation, replicaProcessID: l.processID, sendTime: now}
 	if !l.isReleased() {
-		request.lease, request.timeout = agent.timeout.getLease(), agent.timeout.duration
+		request.lease, request.timeout = agent.timeout.getLease(), agent.timeout.getAnnouncedTimeout()
 	}
-	interval := getHeartbeatInterval(min(request.timeout, l.grantedTimeout))
+	interval := getHeartbeatInterval(min(request.timeout, agent.timeout.duration, l.grantedTimeout))
 	if l.address.IsValid() && (interval == tickInterval || now-l.sendTime+tickInterval/2 >= interval) {
 		l.sendTime = now
 		l.sendDatagram(kindHeartbeat, request)

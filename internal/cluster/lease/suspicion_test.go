@@ -42,6 +42,30 @@ func TestServerThatFailsRightAfterAStallIsSuspectedAfterItsTimeout(t *testing.T)
 	})
 }
 
+func TestSuccessorHasALongerTimeoutOnlyDuringItsTakeover(t *testing.T) {
+	for delay, expectedTimeout := range map[time.Duration]time.Duration{2 * tickInterval: takeoverTimeout, takeoverPeriod + 2*tickInterval: minSilenceTimeout} {
+		runCluster(t, func(c *testCluster) {
+			server := c.startLogServers()[0]
+			server.agent.BeginTakeover()
+			c.requireThroughout(delay, "during a takeover", func() bool { return server.IsValid() && server.GetRemainingTime() <= minSilenceTimeout })
+			c.fabric.Isolate("s")
+			require.InDelta(c, expectedTimeout, c.waitUntilSuspected(server), float64(2*tickInterval))
+		})
+	}
+}
+
+func TestTakeoverDelaysNoAccusationByTheSuccessors(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		servers := c.startLogServers()
+		for _, server := range servers[1:] {
+			server.agent.BeginTakeover()
+		}
+		time.Sleep(2 * tickInterval)
+		c.fabric.Isolate("s")
+		require.Less(c, c.waitUntilSuspected(servers[0]), detectionBound)
+	})
+}
+
 func TestSilentRackIsSuspectedAndLapsesNoOtherLease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.racks = threeRacks

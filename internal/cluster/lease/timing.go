@@ -44,6 +44,10 @@ const (
 	assumedPeakDelay = 100 * time.Millisecond
 	holdDownPeriod   = 2 * time.Minute
 	maxStallDuration = time.Second
+	// takeoverTimeout is the least timeout of a successor for takeoverPeriod. Its load is then at a peak,
+	// and its new regions have no standbys, so that its failover would cost far more than that wait.
+	takeoverTimeout = 250 * time.Millisecond
+	takeoverPeriod  = time.Second
 )
 
 // never is an uptime before all others, and far enough from overflow to be subtracted.
@@ -69,6 +73,17 @@ type silenceTimeout struct {
 	peakDelay time.Duration
 	// holdDownTime is what remains of holdDownPeriod.
 	holdDownTime time.Duration
+	// takeoverTime is what remains of takeoverPeriod.
+	takeoverTime time.Duration
+}
+
+// getAnnouncedTimeout returns the timeout that the replicas apply. That of a takeover changes neither
+// the lease nor this server's own accusations, so it delays the failover of no other server.
+func (t *silenceTimeout) getAnnouncedTimeout() time.Duration {
+	if t.takeoverTime > 0 {
+		return max(t.duration, takeoverTimeout)
+	}
+	return t.duration
 }
 
 func (t *silenceTimeout) recordGrant(sendTime time.Duration) {
@@ -91,7 +106,7 @@ func (t *silenceTimeout) addTick(now time.Duration) {
 		delay, t.holdDownTime = max(delay, assumedPeakDelay), t.holdDownTime-tickInterval
 	}
 	t.peakDelay = max(t.peakDelay-t.peakDelay/decayTickCount, delay)
-	t.duration = minSilenceTimeout + delayFactor*t.peakDelay
+	t.duration, t.takeoverTime = minSilenceTimeout+delayFactor*t.peakDelay, max(t.takeoverTime-tickInterval, 0)
 }
 
 // getLease exceeds the timeout under noise, because a segment needs its slowest replica. Up to

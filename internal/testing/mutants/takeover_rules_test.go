@@ -5,7 +5,7 @@ func init() { mutants = append(mutants, takeoverMutants...) }
 var takeoverMutants = []mutant{
 	{
 		"takeover: the coordinators confirm the expiry first",
-		"coordinator/takeover.go", "!waitForClose(waitContext, confirmed)", "false",
+		"coordinator/takeover.go", "!waitForClose(ctx, confirmed)", "false",
 		"server", "FencedOwnerWithACoordinatorLease",
 	},
 	{
@@ -77,6 +77,26 @@ var takeoverMutants = []mutant{
 		"a watch reports only a departure that is newer than the client's catalog",
 		"cluster/catalog/polls.go", "WaitForVersion(waitContext, request.LiveVersion)", "WaitForVersion(waitContext, 0)",
 		"../client", "WatchOfAStaleServer",
+	},
+	{
+		"takeover: an activation of many regions waits longer for a successor",
+		"coordinator/takeover.go", "= 100 * time.Microsecond", "= 0 * time.Microsecond",
+		"server", "WaitsForALateSuccessor",
+	},
+	{
+		"takeover: the seals do not wait for the log's writer",
+		"replication/wal/tail.go", " && server.Incarnation != r.incarnation", "",
+		"replication/wal", "DoesNotWaitForTheSilentWriter",
+	},
+	{
+		"takeover: a successor announces a longer timeout",
+		"cluster/lease/timing.go", "if t.takeoverTime > 0 {", "if false {",
+		"cluster/lease", "LongerTimeoutOnlyDuringItsTakeover",
+	},
+	{
+		"takeover: that timeout does not slow the heartbeats",
+		"cluster/lease/replica_link.go", "min(request.timeout, agent.timeout.duration, l.grantedTimeout)", "min(request.timeout, l.grantedTimeout)",
+		"cluster/lease", "LongerTimeoutOnlyDuringItsTakeover",
 	},
 	{
 		"takeover: a log state from the mirror is offered only if the fence has not replaced it",
