@@ -49,8 +49,14 @@ func (s *Snapshot) GetScanProperties(_ *merge.Request, properties *merge.ScanPro
 
 // NewIterator implements merge.Source.
 func (s *Snapshot) NewIterator(request *merge.Request) merge.Iterator {
-	s.iterator.snapshot, s.iterator.isReverse, s.iterator.isLong = s, request.Reverse, request.Access != merge.AccessPoint
-	return &s.iterator
+	i := &s.iterator
+	if i.snapshot, i.table, i.step, i.lookaheadCount = s, s.table, 1, 0; request.Reverse {
+		i.step = -1
+	}
+	if request.Access != merge.AccessPoint {
+		i.lookaheadCount = prefetchDistance
+	}
+	return i
 }
 
 func (s *Snapshot) findNode(request *merge.Request) *node {
@@ -78,24 +84,20 @@ func (s *Snapshot) appendChain(deltas []row.Delta, key []byte, first *version) [
 }
 
 type iterator struct {
-	snapshot          *Snapshot
-	isReverse, isLong bool
-	// node is nil at the end, and otherwise that of position.
-	node     *node
-	position position
-	version  *version
-	delta    row.Delta
+	snapshot *Snapshot
+	cursor
+	version *version
+	delta   row.Delta
 }
 
 func (i *iterator) Seek(key []byte) (*row.Delta, error) {
-	switch i.node = nil; {
-	case i.snapshot.table.rows.root.Load() == nil:
+	switch {
 	case len(key) > 0:
-		i.seekLeaf(bound{key: key})
-	case i.isReverse:
-		i.seekLeaf(bound{})
+		i.seekKey(bound{key: key})
+	case i.step < 0:
+		i.seekKey(bound{})
 	default:
-		i.seekLeaf(bound{[]byte{}, true})
+		i.seekKey(bound{[]byte{}, true})
 	}
 	return i.loadVisible(), nil
 }
@@ -106,62 +108,23 @@ func (i *iterator) Next() (*row.Delta, error) {
 }
 
 func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
-	return i.snapshot.appendChain(deltas, i.node.getKey(), i.version), nil
+	return i.snapshot.appendChain(deltas, i.getNode().getKey(), i.version), nil
 }
 
-func (i *iterator) Close() { *i = iterator{} }
-
-// seekLeaf moves to the first key beyond limit, or in reverse to the last one within it.
-func (i *iterator) seekLeaf(limit bound) {
-	table, found := i.snapshot.table, &i.position
-	if i.isReverse {
-		table.rows.findLast(&table.arena, limit, found)
-	} else if !table.rows.findNext(&table.arena, limit, found) {
-		i.node = nil
-		return
-	}
-	// Rows lie in memory in the order of their arrival, so each would be a cache miss.
-	slots := found.slots[found.rank : found.rank+1]
-	if i.isLong && i.isReverse {
-		slots = found.slots[:found.rank+1]
-	} else if i.isLong {
-		slots = found.slots[found.rank:found.count]
-	}
-	for _, slot := range slots {
-		table.arena.prefetchNode(found.page.nodes[slot], usualRowBytes)
-	}
-	i.loadNode()
-}
-
-func (i *iterator) loadNode() {
-	if i.node = i.snapshot.table.arena.getNode(i.position.getNode()); i.node.keyLength == 0 {
-		i.node = nil
-	}
-}
-
-func (i *iterator) advanceNode() {
-	switch current := &i.position; {
-	case i.isReverse && current.rank > 0:
-		current.rank--
-		i.loadNode()
-	case !i.isReverse && current.rank+1 < current.count:
-		current.rank++
-		i.loadNode()
-	default:
-		i.seekLeaf(bound{i.node.getKey(), !i.isReverse})
-	}
+func (i *iterator) Close() {
+	i.snapshot, i.table, i.leaf.page, i.parent.page, i.version, i.delta = nil, nil, nil, nil, nil, row.Delta{}
 }
 
 // loadVisible returns the delta of the first node, from the current one on,
 // that exists at the read point. A row under a range tombstone is returned as
 // a row tombstone, so that the merge counts it against its bound on work.
 func (i *iterator) loadVisible() *row.Delta {
-	for ; i.node != nil; i.advanceNode() {
-		i.version = i.snapshot.findVersion(i.node)
-		if i.version == nil {
+	for current := i.getNode(); current != nil; current = i.getNode() {
+		if i.version = i.snapshot.findVersion(current); i.version == nil {
+			i.advanceNode()
 			continue
 		}
-		switch key := i.node.getKey(); {
+		switch key := current.getKey(); {
 		case i.snapshot.rangeTombstones.isHidden(key, i.version.timestamp):
 			i.delta = row.Delta{Row: row.Row{Key: key}, Flags: row.Complete}
 		case i.version.base != 0:

@@ -78,21 +78,22 @@ func (p *position) findLast(nodes *arena, limit bound) (child *page) {
 }
 
 // findLast selects the last key within limit, which must contain the empty key. It returns the
-// least key of a following leaf, or zero. The tree must have a root.
-func (t *tree) findLast(nodes *arena, limit bound, found *position) (fence address) {
-	found.page = t.root.Load()
+// least key of a following leaf, or zero. The tree must have a root. parent gets the position above the leaf, if there is one.
+func (t *tree) findLast(nodes *arena, limit bound, found, parent *position) (fence address) {
+	found.page, parent.page = t.root.Load(), nil
 	prefetch.NewSpan(unsafe.Pointer(found.page), getPageBytes(1)).Load()
 	for child := found.findLast(nodes, limit); child != nil; child = found.findLast(nodes, limit) {
+		*parent = *found
 		fence, found.page = found.getNextNode(fence), child
 	}
 	return fence
 }
 
 // findNext selects the first key beyond limit, as for findLast, and reports whether there is one.
-func (t *tree) findNext(nodes *arena, limit bound, found *position) bool {
-	fence := t.findLast(nodes, limit, found)
+func (t *tree) findNext(nodes *arena, limit bound, found, parent *position) bool {
+	fence := t.findLast(nodes, limit, found, parent)
 	if found.rank++; found.rank == found.count && fence != 0 {
-		t.findLast(nodes, bound{nodes.getNode(fence).getKey(), true}, found)
+		t.findLast(nodes, bound{nodes.getNode(fence).getKey(), true}, found, parent)
 	}
 	return found.rank < found.count
 }
