@@ -38,6 +38,8 @@ const (
 	// busyWaitingRate keeps a busy-waiting dispatcher, which makes the system call of
 	// every send, under a third busy.
 	busyWaitingRate = 13_000
+	// A written row costs a generator 3.6 µs, so writtenRowRatePerGenerator takes a third of a core.
+	writtenRowRatePerGenerator = 100_000
 	// connectionFraction of a process's descriptors may be connections to servers.
 	connectionFraction = 0.9
 )
@@ -123,7 +125,14 @@ func (f *commandFlags) planGenerators() (count int, mode generatorMode, err erro
 	if slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ResetClients }) {
 		countByDescriptors *= 2 // Old clients stay open until their last request ends.
 	}
+	var countByWrittenRows float64
+	for _, operation := range w.Operations {
+		if operation.Type.IsWrite() && operation.Type != workload.DeleteRange {
+			countByWrittenRows += f.RateScale * operation.GetMeanRate(w.DurationSeconds) * operation.GetMeanRowCount() / writtenRowRatePerGenerator
+		}
+	}
 	chooseCount := func(countByRate, searchCount float64) int {
+		countByRate = max(countByRate, min(countByWrittenRows, coreCount/coresPerGenerator))
 		if f.ReadP99Limit > 0 {
 			countByRate = max(countByRate, searchCount) // The rates of a search are not known in advance.
 		}
