@@ -53,6 +53,7 @@ type batchState struct {
 // ReduceRun implements merge.RunReducer.
 func (r *Reducer) ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end int) []byte {
 	block := vectors.Block
+	r.reduceGatheredRows()
 	if r.output = buffer; r.vectors != vectors || r.block != block || r.blockGeneration != block.Generation {
 		r.vectors, r.block, r.blockGeneration, r.blockNumber = vectors, block, block.Generation, r.blockNumber+1
 		r.boundaryIndex = 0
@@ -289,9 +290,12 @@ func (r *Reducer) findRowSpans(start, end int) (isDone bool) {
 }
 
 // findChange returns the index of the first element after start that differs from it, or the length.
-func findChange[Element comparable](elements []Element, start int) int {
-	first := elements[start]
-	for index := start + 1; index < len(elements); index++ {
+func findChange[Element int32 | int64](elements []Element, start int) int {
+	first, index := elements[start], start+1
+	for index+4 <= len(elements) && [4]Element(elements[index:]) == [4]Element(elements[index-1:]) {
+		index += 4
+	}
+	for ; index < len(elements); index++ {
 		if elements[index] != first {
 			return index
 		}

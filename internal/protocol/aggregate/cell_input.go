@@ -42,6 +42,11 @@ type cellInput struct {
 	// pending is the current row's cell, if isPending says that it is not decoded yet.
 	pending   []byte
 	isPending bool
+	// skippedCount is the distance in the Reducer's layout from the previous input that it has, or -1 if it lacks this one.
+	skippedCount int
+	// gathered has only the Format of gatheredNumbers.
+	gathered        columnar.Column
+	gatheredNumbers []int64
 
 	// stored is the column of the current block, or nil. If hasNumbers is set, convertNumber reads its numbers.
 	stored      *columnar.Column
@@ -64,24 +69,28 @@ type cellInput struct {
 }
 
 func (c *cellInput) enterBlock(vectors *columnar.Vectors, blockNumber int) {
-	c.stored, c.blockNumber, c.hasNumbers, c.decodedEnd = nil, blockNumber, false, 0
+	c.stored, c.blockNumber, c.decodedEnd = nil, blockNumber, 0
 	for rest := vectors.ColumnSet; rest != 0 && c.stored == nil; rest &= rest - 1 {
 		c.position = bits.TrailingZeros64(rest)
 		if column := &vectors.Block.Columns[c.position]; c.isFirst || bytes.Equal(column.Qualifier, c.Cell.Qualifier) && bytes.Equal(column.Family, c.Cell.Family) {
 			c.stored = column
 		}
 	}
-	switch {
-	case c.stored == nil:
-	case c.stored.Kind == columnar.KindDecimal:
-		c.hasNumbers = !c.IsBinary && (c.Type == schema.TypeNumeric || c.Type == schema.TypeDouble || c.Type == schema.TypeBigint && c.stored.Scale == 0)
-	case c.stored.Kind == columnar.KindInteger:
-		c.hasNumbers = c.IsBinary && c.Type == schema.TypeBigint && c.stored.Length == 8
-	case c.stored.Kind == columnar.KindFloat:
-		c.hasNumbers = c.IsBinary && c.Type == schema.TypeDouble
-	}
+	c.hasNumbers = c.stored != nil && c.readsNumbers(c.stored.Format)
 	if c.usesDictionary = c.stored != nil && c.stored.Kind != columnar.KindBytes && !c.hasNumbers && !c.needsNumbers; c.usesDictionary {
 		c.dictionary.enterBlock(c.stored.Format)
+	}
+}
+
+// readsNumbers reports whether convertNumber applies to the numbers of format.
+func (c *cellInput) readsNumbers(format columnar.Format) bool {
+	switch format.Kind {
+	case columnar.KindDecimal:
+		return !c.IsBinary && (c.Type == schema.TypeNumeric || c.Type == schema.TypeDouble || c.Type == schema.TypeBigint && format.Scale == 0)
+	case columnar.KindInteger:
+		return c.IsBinary && c.Type == schema.TypeBigint && format.Length == 8
+	default:
+		return format.Kind == columnar.KindFloat && c.IsBinary && c.Type == schema.TypeDouble
 	}
 }
 

@@ -30,7 +30,7 @@ func TestReducerSeesACorrectionAfterAnEarlierRun(t *testing.T) {
 	vectors.Reset(&block, 1)
 	reducer := NewReducer(&Plan{Query: &Query{Encoding: EncodingInt64}, Ranges: []row.Range{{End: []byte("m#000200")}}})
 	encoded := reducer.ReduceRun(nil, &vectors, 0, 50)
-	require.True(t, vectors.CorrectRow(100, buildRow(100, 1_000_100).Data, []int{0}))
+	require.True(t, vectors.CorrectRow(100, new(buildRow(100, 1_000_100).Row), []int{0}))
 	encoded, err := reducer.FinishPage(reducer.ReduceRun(encoded, &vectors, 50, 300))
 	require.NoError(t, err)
 	var group Group

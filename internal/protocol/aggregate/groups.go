@@ -82,7 +82,7 @@ func (r *Reducer) findGroup() int32 {
 // FinishPage appends the groups, and may be called once. Its error names the first row that does not fit, before which the page ends.
 func (r *Reducer) FinishPage(buffer []byte) ([]byte, error) {
 	defer r.releaseGroups()
-	if r.resultBytes > row.MaxRowBytes+2*maxResultBytes {
+	if r.reduceGatheredRows(); r.resultBytes > row.MaxRowBytes+2*maxResultBytes {
 		r.ValidRowCount = 0
 		return buffer, errResultTooLarge
 	}

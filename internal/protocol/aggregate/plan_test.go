@@ -91,6 +91,7 @@ func FuzzPlan(f *testing.F) {
 		{Select: Select{Filter: filter, Columns: []int{0, 1, 2, 3}, Limit: 50, PrefixLimit: 9, PrefixPartCount: 1}, Skip: skip},
 		{Select: Select{GroupKeys: []Operand{{Column: 3}, hour}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 2, Filter: filter}, {Function: FunctionMax, Column: 1}}}},
 		{Select: Select{Filter: filter, GroupKeys: []Operand{{Column: 1, Function: TimeBin, Stride: 7e9, IsLocal: true, TimeZone: "Europe/Berlin"}}, Aggregates: []Aggregate{{Function: FunctionMin, Column: 4}}}},
+		{Select: Select{Filter: &filter.Children[2], GroupKeys: []Operand{{Column: 4}, hour}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 2, Filter: &filter.Children[0]}}}},
 		{Query: &Query{Encoding: EncodingDecimal, Period: PeriodHour, TimeZone: "Europe/Berlin", IsIntervalEnd: true}, Skip: skip},
 	} {
 		plan.Schema = readings
@@ -106,10 +107,11 @@ func FuzzPlan(f *testing.F) {
 			return
 		}
 		var vectors columnar.Vectors
-		var expected []byte
-		byRow, byVector := NewReducer(plan), NewReducer(plan)
+		var expected, mixed []byte
+		byRow, byVector, byBoth := NewReducer(plan), NewReducer(plan), NewReducer(plan)
 		byRow.GetSuffixRange()
 		for index := range rows {
+			byRow.series.maxKeyBytes = 0
 			expected = byRow.ReduceRow(expected, &rows[index])
 		}
 		if plan.IsReverse || byRow.work > maxPageWork || byRow.resultBytes > maxResultBytes {
@@ -120,6 +122,15 @@ func FuzzPlan(f *testing.F) {
 		actual, err := byVector.FinishPage(byVector.ReduceRun(byVector.ReduceRun(nil, &vectors, 0, 130), &vectors, 130, len(rows)))
 		require.Equal(t, expectedErr, err)
 		require.Equal(t, expected, actual)
+		for start := 0; start < len(rows); start += 30 {
+			mixed = byBoth.ReduceRun(mixed, &vectors, start, start+9)
+			for index := start + 9; index < start+30; index++ {
+				mixed = byBoth.ReduceRow(mixed, &rows[index])
+			}
+		}
+		mixed, err = byBoth.FinishPage(mixed)
+		require.Equal(t, expectedErr, err)
+		require.Equal(t, expected, mixed)
 	})
 }
 

@@ -161,39 +161,3 @@ func (r *Reducer) readQueryKey(key []byte) error {
 	r.shape = shape
 	return nil
 }
-
-// extendsQueryGroup reports whether key is in the last group of a Query without a schema, and the page takes it.
-// Such a row needs no filter and no search for its group, which would take most of its time.
-func (r *Reducer) extendsQueryGroup(key []byte) bool {
-	if r.Schema != nil || r.lastGroup < 0 || r.isFull || r.work > maxPageWork {
-		return false
-	}
-	keys := r.getGroupKeys(r.lastGroup)
-	prefix := keys[0].GetText()
-	if len(keys) == 1 {
-		return min(len(key), r.Query.PrefixLength) == len(prefix) && (prefix == "" || string(key[:len(prefix)]) == prefix)
-	}
-	if len(key) != len(prefix)+secondsDigitCount || string(key[:len(prefix)]) != prefix {
-		return false
-	}
-	seconds, isValid := columnar.ParseDigits(key[len(prefix):])
-	return isValid && r.groupKeys[1].evaluateTime(int64(seconds)*microsecondsPerSecond).GetInt64() == keys[1].GetInt64()
-}
-
-// addToQueryGroup reports false, and adds nothing, if the row's value does not fit.
-func (r *Reducer) addToQueryGroup(source *row.Row) (fits bool) {
-	if len(r.cells) > 0 {
-		stored := source.GetValueAt(0)
-		value, fits := r.cells[0].DecodeCell(stored)
-		if !fits {
-			return false
-		}
-		for _, a := range r.accumulators[1:] {
-			a.addValue(r.lastGroup, value)
-		}
-		r.work += keyWork + len(stored)
-	}
-	r.accumulators[0].counts[r.lastGroup]++
-	r.work, r.ValidRowCount = r.work+rowWork, r.ValidRowCount+1
-	return true
-}

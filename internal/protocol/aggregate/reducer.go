@@ -21,7 +21,7 @@ const (
 // Reducer is the row.Reducer of one page of a Plan.
 //
 // It has two inputs, a row and a run of a columnar block, and one set of accumulators. A run is
-// divided into batches. Their rows that the vectors do not decide, the exceptions, take the row path.
+// divided into batches, and rows are gathered into them. Their rows that the vectors do not decide, the exceptions, take the row path.
 type Reducer struct {
 	Plan
 	// InvalidKey is that of the first row that does not fit, and ValidRowCount rows that were read precede it.
@@ -47,6 +47,9 @@ type Reducer struct {
 	// values has the current row's element for each column that the plan reads.
 	values []schema.Value
 	shape  keyShape
+	series seriesState
+	// layout is that of the last row outside a block.
+	layout []byte
 	// key is that of the current row, or nil if that is the block's row at rowIndex.
 	key      []byte
 	rowIndex int
@@ -116,6 +119,10 @@ func NewReducer(plan *Plan) *Reducer {
 		a.aggregateResults, r.accumulators = r.aggregateResults[len(r.accumulators)], append(r.accumulators, a)
 	}
 	slices.SortFunc(r.cells, func(a, b *cellInput) int { return a.Cell.Compare(b.Cell) })
+	if r.Query == nil {
+		r.locateCells(nil)
+	}
+	r.planGathering()
 	return r
 }
 
@@ -167,16 +174,27 @@ func (r *Reducer) findCell(column int) *cellInput {
 
 // ReduceRow implements row.Reducer.
 func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
-	if r.extendsQueryGroup(source.Key) && r.addToQueryGroup(source) {
+	if r.output = buffer; r.isFull || !r.admitRow(source.Key) {
 		return buffer
 	}
-	if r.output = buffer; r.isFull || !r.admitRow(source.Key) || !r.readKey(source.Key) {
+	variable, isInSeries := r.parseSeriesKey(source.Key)
+	if isInSeries && r.gatherRow(source, variable) {
 		return buffer
 	}
-	if r.Query != nil && len(r.cells) > 0 {
-		r.cells[0].pending, r.cells[0].isPending = source.GetValueAt(0), true
-	} else if len(r.cells) > 0 {
+	r.reduceGatheredRows()
+	if r.key = source.Key; !isInSeries {
+		if !r.readKey(source.Key) {
+			return buffer
+		}
+		r.startSeries()
+	} else if r.variable >= 0 {
+		r.values[r.variable] = newKeyValue(r.columns[r.variable].Type, variable)
+	}
+	if len(r.cells) > 0 {
 		r.findCells(source)
+	}
+	if isInSeries && r.series.maxGatheredCount > 0 {
+		r.adaptFormats()
 	}
 	r.reduceValues()
 	return r.output
@@ -184,19 +202,31 @@ func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
 
 // findCells makes the newest version of each of r.cells pending, or its value NULL.
 func (r *Reducer) findCells(source *row.Row) {
-	var reader row.CellReader
-	reader.Reset(source)
-	hasCell := reader.Next()
+	if r.Query == nil && string(source.Layout) != string(r.layout) {
+		r.locateCells(source.Layout)
+	}
+	rest := source.Data
 	for _, cell := range r.cells {
-		order := -1
-		for hasCell {
-			if order = reader.Cell.GetColumn().Compare(cell.Cell); order >= 0 {
-				break
-			}
-			hasCell = reader.Next()
-		}
-		if cell.pending, cell.isPending = reader.Cell.Value, order == 0; order != 0 {
+		if cell.isPending = cell.skippedCount >= 0; cell.isPending {
+			cell.pending, rest = row.SkipColumns(rest, cell.skippedCount)
+		} else {
 			r.values[cell.index] = schema.Value{}
+		}
+	}
+}
+
+// locateCells sets the skippedCount of each of r.cells.
+func (r *Reducer) locateCells(layout []byte) {
+	r.layout = append(r.layout[:0], layout...)
+	var names row.ColumnReader
+	names.Reset(layout)
+	hasName, skippedCount := names.Next(), 0
+	for _, cell := range r.cells {
+		for hasName && names.Column.Compare(cell.Cell) < 0 {
+			hasName, skippedCount = names.Next(), skippedCount+1
+		}
+		if cell.skippedCount = -1; hasName && names.Column.Compare(cell.Cell) == 0 {
+			cell.skippedCount, skippedCount = skippedCount, 0
 		}
 	}
 }
@@ -237,7 +267,7 @@ func (r *Reducer) getKey() []byte {
 
 // readKey makes key the current one, sets its values and shape, and reports whether it fits.
 func (r *Reducer) readKey(key []byte) (fits bool) {
-	if r.key = key; r.Schema != nil {
+	if r.key, r.series.maxKeyBytes = key, 0; r.Schema != nil {
 		if !r.Schema.DecodeKey(key, r.values) {
 			if !r.Schema.Definition.SkipsOtherKeys {
 				r.rejectRow(r.Schema.NewKeyError(key))

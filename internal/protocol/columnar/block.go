@@ -38,11 +38,13 @@ type Block struct {
 	DeltaBytes int
 	// Columns are in ascending order.
 	Columns []Column
-	// Generation increases with each Reset, for callers that keep decoded vectors.
-	Generation uint64
+	// Generation increases with each Reset, for callers that keep decoded vectors. LayoutGeneration
+	// increases when the names of the Columns change.
+	Generation, LayoutGeneration uint64
 
-	// layout names all Columns.
+	// layout is a copy that names all Columns, which are namedCount.
 	layout     []byte
+	namedCount int
 	states     packedVector
 	timestamps vector
 	opaqueRows values
@@ -73,13 +75,13 @@ func (b *Block) Reset(data []byte) error {
 	b.states.readHeader(&input, b.count, plainVectorFlags)
 	b.timestamps.readHeader(&input, b.count, 0)
 	b.opaqueRows.readHeader(&input, b.count, &zeroVector, plainVectorFlags)
-	b.layout, b.Columns = input.readBytes(), b.Columns[:0]
-	var names row.ColumnReader
+	if layout := input.readBytes(); string(layout) != string(b.layout) {
+		b.setLayout(layout)
+	}
+	b.Columns = b.Columns[:b.namedCount]
 	codes, offsets := &zeroVector, &zeroVector
-	for names.Reset(b.layout); len(b.Columns) < MaxColumnCount && names.Next(); {
-		b.Columns = slices.Grow(b.Columns, 1)[:len(b.Columns)+1]
-		column := &b.Columns[len(b.Columns)-1]
-		column.block, column.Family, column.Qualifier = b, names.Column.Family, names.Column.Qualifier
+	for position := range b.Columns {
+		column := &b.Columns[position]
 		if column.readHeader(&input, b.count, codes, 0)&hasOffsets != 0 {
 			column.offsets.readHeader(&input, b.count, plainVectorFlags)
 		} else {
@@ -94,13 +96,21 @@ func (b *Block) Reset(data []byte) error {
 	return err
 }
 
+// setLayout names the Columns. Most blocks have the layout of the previous one, and skip that.
+func (b *Block) setLayout(layout []byte) {
+	b.layout, b.Columns, b.LayoutGeneration = append(b.layout[:0], layout...), b.Columns[:0], b.LayoutGeneration+1
+	var names row.ColumnReader
+	for names.Reset(b.layout); len(b.Columns) < MaxColumnCount && names.Next(); {
+		b.Columns = slices.Grow(b.Columns, 1)[:len(b.Columns)+1]
+		column := &b.Columns[len(b.Columns)-1]
+		column.block, column.Column = b, names.Column
+	}
+	b.namedCount = len(b.Columns)
+}
+
 // Release leaves b without rows, and without references to its encoding.
 func (b *Block) Release() {
-	for index := range b.Columns {
-		b.Columns[index].Column = row.Column{}
-	}
-	b.Columns = b.Columns[:0]
-	b.data, b.sharedPrefix, b.layout, b.count, b.runCount = nil, nil, nil, 0, 0
+	b.data, b.sharedPrefix, b.Columns, b.count, b.runCount = nil, nil, b.Columns[:0], 0, 0
 }
 
 // GetEncoding returns the bytes given to Reset.
@@ -185,6 +195,9 @@ func (b *Block) DecodeRowTimestamps(start int, output []int64) {
 func (c *Column) HasOnlyNumbers() bool {
 	return c.codes.isConstant() && c.codes.base == CodeNumber && c.Kind != KindBytes
 }
+
+// HasCodesOf reports whether each row is known to have the same code in both columns.
+func (c *Column) HasCodesOf(other *Column) bool { return c.codes == other.codes }
 
 // DecodeCodes fills output with the codes of rows.
 func (c *Column) DecodeCodes(start int, output []int64) {

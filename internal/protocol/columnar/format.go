@@ -85,19 +85,33 @@ func (f Format) AppendValue(buffer []byte, number int64) []byte {
 	}
 }
 
-// parseValue is the inverse of AppendValue for integers and decimals.
-func (f Format) parseValue(value []byte) (number int64, isNumber bool) {
+// ParseValue is the inverse of AppendValue for integers and decimals.
+func (f Format) ParseValue(value []byte) (number int64, isNumber bool) {
 	switch {
 	case f.Kind == KindInteger && len(value) == int(f.Length):
-		var word [8]byte
-		copy(word[8-len(value):], value)
-		return int64(binary.BigEndian.Uint64(word[:])), true
+		if len(value) == 8 {
+			return int64(binary.BigEndian.Uint64(value)), true
+		}
+		for _, next := range value {
+			number = number<<8 | int64(next)
+		}
+		return number, true
 	case f.Kind == KindDecimal:
 		if number, shape := parseDecimal(value); f.hasShape(shape) {
 			return number * powersOfTen[f.Scale-shape.scale], true
 		}
 	}
 	return 0, false
+}
+
+// AdaptToDecimal returns a format without padding that spells a decimal as value does, and has at least the Scale of f.
+func (f Format) AdaptToDecimal(value []byte) (_ Format, isDecimal bool) {
+	_, shape := parseDecimal(value)
+	adapted := Format{Kind: KindDecimal, Length: 1, Scale: max(f.Scale, shape.scale), MinScale: min(f.MinScale, shape.scale)}
+	if shape.hasTrailingZero {
+		adapted.MinScale = shape.scale
+	}
+	return adapted, adapted.hasShape(shape)
 }
 
 func (f Format) appendInteger(buffer []byte, number int64) []byte {

@@ -19,8 +19,10 @@ type RowDecoder struct {
 	denseSet uint64
 	isDense  bool
 	memory   []int64
-	// irregularColumns are the positions in columns of those with codes or offsets.
-	irregularColumns []int
+	// codeVectors and offsetVectors are the distinct ones of columns.
+	codeVectors, offsetVectors [][]int64
+	// correctionCount is the number of corrections that ApplyCorrections has seen.
+	correctionCount int
 
 	// The other fields are the scratch memory of AppendRecords.
 	series  rowSeries
@@ -35,22 +37,32 @@ type decodedColumn struct {
 	bit                     uint64
 }
 
+// CountVectors returns the most vectors that a RowDecoder has for the columns in columnSet.
+func (b *Block) CountVectors(columnSet uint64) (count int) {
+	for columnSet &= 1<<len(b.Columns) - 1; columnSet != 0; columnSet &= columnSet - 1 {
+		column := &b.Columns[bits.TrailingZeros64(columnSet)]
+		count += 1 + int(min(column.codes.flags, 1)+min(column.offsets.flags, 1))
+	}
+	return count + 1
+}
+
 // Reset decodes the columns in columnSet of the rows [start, end). It is valid until the block's next Reset.
 func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 	columnSet &= 1<<len(block.Columns) - 1
 	count, columnCount := end-start, bits.OnesCount64(columnSet)
-	d.block, d.start, d.denseSet, d.columns = block, start, 0, resizeSlice(d.columns, columnCount)
-	d.memory, d.irregularColumns = resizeSlice(d.memory, (1+3*columnCount)*count), d.irregularColumns[:0]
+	d.block, d.start, d.denseSet, d.correctionCount, d.columns = block, start, 0, 0, resizeSlice(d.columns, columnCount)
+	d.memory, d.codeVectors, d.offsetVectors = resizeSlice(d.memory, block.CountVectors(columnSet)*count), d.codeVectors[:0], d.offsetVectors[:0]
 	d.timestamps = d.memory[:count]
 	block.DecodeRowTimestamps(start, d.timestamps)
 	unused := d.memory[count:]
-	decodeUnlessZero := func(source *packedVector) (output []int64) {
+	decodeUnlessZero := func(source *packedVector, distinct *[][]int64) (output []int64) {
 		if source.flags == 0 {
 			return nil
 		}
 		source.decodeRange(block.data, start, unused[:count])
 		if slices.ContainsFunc(unused[:count], func(value int64) bool { return value != 0 }) {
 			output, unused = unused[:count], unused[count:]
+			*distinct = append(*distinct, output)
 		}
 		return output
 	}
@@ -59,15 +71,28 @@ func (d *RowDecoder) Reset(block *Block, columnSet uint64, start, end int) {
 		decoded.column, decoded.bit, columnSet = column, columnSet&-columnSet, columnSet&(columnSet-1)
 		decoded.numbers, unused = unused[:count], unused[count:]
 		column.DecodeNumbers(start, decoded.numbers)
-		decoded.codes, decoded.offsets = decodeUnlessZero(&column.codes), decodeUnlessZero(&column.offsets)
-		if decoded.codes == nil {
-			d.denseSet |= decoded.bit
+		if position > 0 && column.codes.flags != 0 && column.HasCodesOf(d.columns[position-1].column) {
+			decoded.codes = d.columns[position-1].codes
+		} else {
+			decoded.codes = decodeUnlessZero(&column.codes, &d.codeVectors)
 		}
-		if decoded.codes != nil || decoded.offsets != nil {
-			d.irregularColumns = append(d.irregularColumns, position)
+		if decoded.offsets = decodeUnlessZero(&column.offsets, &d.offsetVectors); decoded.codes == nil {
+			d.denseSet |= decoded.bit
 		}
 	}
 	d.isDense = bits.OnesCount64(d.denseSet) == columnCount
+}
+
+// ApplyCorrections takes the new corrections of vectors, which has the block and the columns of Reset. A corrected
+// row must have had one timestamp, and all its selected cells must be replaced.
+func (d *RowDecoder) ApplyCorrections(vectors *Vectors) {
+	for _, next := range vectors.corrections[d.correctionCount:] {
+		if position := int(next.index) - d.start; uint(position) < uint(len(d.timestamps)) {
+			column := &d.columns[bits.OnesCount64(vectors.ColumnSet&(1<<next.position-1))]
+			column.numbers[position], d.timestamps[position] = next.number, next.timestamp
+		}
+	}
+	d.correctionCount = len(vectors.corrections)
 }
 
 // GetState returns the state of the row at index.
@@ -119,6 +144,9 @@ func (d *RowDecoder) AppendRecords(page *row.PageBuilder, index, step, maxCount,
 		page.AppendSeries(nil, d.encoded, count)
 		return count
 	}
+	if suffixes := d.series.suffixes; d.series.hasEvenSuffixes {
+		fillVector(suffixes, suffixes[0], suffixes[1]-suffixes[0])
+	}
 	buffer, count := d.series.appendRecords(page.GetBuffer(), maxBytes)
 	page.ExtendPage(buffer, count, 0)
 	return count
@@ -126,25 +154,30 @@ func (d *RowDecoder) AppendRecords(page *row.PageBuilder, index, step, maxCount,
 
 // countUniformRows returns the number of rows from position on, up to maxCount, that have its codes and no timestamp offset.
 func (d *RowDecoder) countUniformRows(position, step, maxCount int) int {
-	for count := 0; len(d.irregularColumns) > 0 && count < maxCount; count++ {
-		for _, column := range d.irregularColumns {
-			decoded, next := &d.columns[column], position+count*step
-			if decoded.codes != nil && decoded.codes[next] != decoded.codes[position] || decoded.offsets != nil && decoded.offsets[next] != 0 {
-				return count
-			}
-		}
+	for _, codes := range d.codeVectors {
+		maxCount = countEqualElements(codes, position, step, maxCount, codes[position])
+	}
+	for _, offsets := range d.offsetVectors {
+		maxCount = countEqualElements(offsets, position, step, maxCount, 0)
 	}
 	return maxCount
 }
 
-// selectSeries sets series to count uniform rows from index on.
+func countEqualElements(elements []int64, position, step, maxCount int, value int64) (count int) {
+	for ; count < maxCount && elements[position] == value; position += step {
+		count++
+	}
+	return count
+}
+
+// selectSeries sets series to count uniform rows from index on. Of even suffixes it sets only the first two.
 func (d *RowDecoder) selectSeries(index, step, count int) {
 	s, start := &d.series, min(index, index+(count-1)*step)-d.start
 	run := d.block.GetRunAt(d.start + start)
 	s.prefix, s.format, s.isReverse, s.cells, s.timestamps = d.block.prefix, run.Format, step < 0, s.cells[:0], d.timestamps[start:start+count]
 	s.suffixes, s.hasEvenSuffixes = resizeSlice(s.suffixes, count), d.start+start+count <= run.End
 	if s.hasEvenSuffixes {
-		fillVector(s.suffixes, int64(run.GetSuffix(d.start+start)), int64(run.Step))
+		fillVector(s.suffixes[:2], int64(run.GetSuffix(d.start+start)), int64(run.Step))
 	} else {
 		d.block.DecodeSuffixes(d.start+start, s.suffixes)
 	}

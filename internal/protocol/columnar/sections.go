@@ -56,32 +56,35 @@ func (r *sectionReader) require(condition bool) {
 	}
 }
 
-func (r *sectionReader) readByte() byte {
-	offset := r.headerOffset
-	if uint(offset) >= uint(len(r.data)) {
-		r.isMalformed = true
-		return 0
+// loadByte and loadUvarint return the offset after the field. Beyond data they return an
+// offset that is beyond the header too, which finishSections refuses.
+func loadByte(data []byte, offset int) (value byte, nextOffset int) {
+	if uint(offset) < uint(len(data)) {
+		value = data[offset]
 	}
-	r.headerOffset = offset + 1
-	return r.data[offset]
+	return value, offset + 1
+}
+
+func loadUvarint(data []byte, offset int) (value uint64, nextOffset int) {
+	for shift := 0; uint(offset) < uint(len(data)); shift += 7 {
+		next := data[offset]
+		if value, offset = value|uint64(next&0x7f)<<(shift&63), offset+1; next < 0x80 {
+			break
+		}
+	}
+	return value, offset
+}
+
+func decodeZigZag(value uint64) uint64 { return value>>1 ^ -(value & 1) }
+
+func (r *sectionReader) readByte() (value byte) {
+	value, r.headerOffset = loadByte(r.data, r.headerOffset)
+	return value
 }
 
 func (r *sectionReader) readUvarint() (value uint64) {
-	data := r.data
-	for offset, shift := r.headerOffset, 0; uint(offset) < uint(len(data)); offset, shift = offset+1, shift+7 {
-		value |= uint64(data[offset]&0x7f) << (shift & 63)
-		if data[offset] < 0x80 {
-			r.headerOffset = offset + 1
-			return value
-		}
-	}
-	r.isMalformed = true
-	return 0
-}
-
-func (r *sectionReader) readVarint() uint64 {
-	value := r.readUvarint()
-	return value>>1 ^ -(value & 1)
+	value, r.headerOffset = loadUvarint(r.data, r.headerOffset)
+	return value
 }
 
 // readCount returns a number in [minimum, maximum].

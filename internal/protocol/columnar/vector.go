@@ -38,46 +38,51 @@ type packedVector struct {
 	flags, width, highWidth                       uint8
 }
 
-func getPackedBytes(count int, width uint8) int { return (count*int(width) + 7) / 8 }
+func getPackedBytes(count int, width uint8) int { return (count*int(width) + 7) >> 3 }
 
-func (r *sectionReader) readWidth() uint8 {
-	width := r.readByte()
-	r.require(width <= maxPackedWidth || width == 64)
-	return width
-}
+func isValidWidth(width uint8) bool { return width <= maxPackedWidth || width == 64 }
 
-// readHeader refuses the flags in forbiddenFlags.
+// readHeader refuses the flags in forbiddenFlags. A get parses about 30 headers, so the offset stays in a register.
 func (p *packedVector) readHeader(input *sectionReader, count int, forbiddenFlags byte) {
-	flags := input.readByte()
-	*p = packedVector{flags: flags, scale: 1}
-	if flags&hasBase != 0 {
-		p.base = input.readVarint()
+	data := input.data
+	flags, offset := loadByte(data, input.headerOffset)
+	var field uint64
+	if *p = (packedVector{flags: flags, scale: 1}); flags&hasBase != 0 {
+		field, offset = loadUvarint(data, offset)
+		p.base = decodeZigZag(field)
 	}
-	if flags <= hasBase {
+	if flags&hasWidth != 0 {
+		p.width, offset = loadByte(data, offset)
+		p.lowOffset = input.takePayload(getPackedBytes(count, p.width))
+		input.require(isValidWidth(p.width))
+	}
+	if flags <= hasBase|hasWidth {
+		input.headerOffset = offset
 		return
 	}
 	input.require(flags&forbiddenFlags == 0 && flags&(hasPatchList|hasPatchBitmap) != hasPatchList|hasPatchBitmap &&
 		(flags&hasDeltas == 0 || flags&(hasIndexSlope|hasTickSlope) == 0))
-	if flags&hasWidth != 0 {
-		p.width = input.readWidth()
-		p.lowOffset = input.takePayload(getPackedBytes(count, p.width))
-	}
 	if flags&hasScale != 0 {
-		p.scale = input.readUvarint()
+		p.scale, offset = loadUvarint(data, offset)
 	}
 	if flags&(hasIndexSlope|hasTickSlope) != 0 {
-		p.slope = input.readVarint()
+		field, offset = loadUvarint(data, offset)
+		p.slope = decodeZigZag(field)
 	}
 	if flags&(hasPatchList|hasPatchBitmap) != 0 {
-		patchCount := input.readCount(1, count)
+		field, offset = loadUvarint(data, offset)
+		patchCount := int(min(field, uint64(count)))
+		p.highWidth, offset = loadByte(data, offset)
+		input.require(field-1 < uint64(count) && isValidWidth(p.highWidth))
+		field, offset = loadUvarint(data, offset)
 		markBytes := 2 * patchCount
 		if flags&hasPatchBitmap != 0 {
 			markBytes = getPackedBytes(count, 1)
 		}
-		p.patchCount, p.highWidth, p.highBase = uint32(patchCount), input.readWidth(), input.readVarint()
-		p.markOffset = input.takePayload(markBytes)
+		p.patchCount, p.highBase, p.markOffset = uint32(patchCount), decodeZigZag(field), input.takePayload(markBytes)
 		p.highOffset = input.takePayload(getPackedBytes(patchCount, p.highWidth))
 	}
+	input.headerOffset = offset
 }
 
 func (p *packedVector) isConstant() bool { return p.flags <= hasBase }

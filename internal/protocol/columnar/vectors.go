@@ -18,10 +18,10 @@ type Vectors struct {
 	corrections    []correction
 }
 
-// correction replaces the number of the row at index in the column at position.
+// correction replaces the number and the timestamp of the row at index in the column at position.
 type correction struct {
-	index, position int32
-	number          int64
+	index, position   int32
+	number, timestamp int64
 }
 
 // Reset selects columnSet of block. The result is valid until the block's next Reset.
@@ -78,11 +78,11 @@ func (v *Vectors) DecodeNumbers(position, start int, output []int64) {
 // GetCorrectionCount returns the number of replaced numbers. When it grows, earlier results of DecodeNumbers are outdated.
 func (v *Vectors) GetCorrectionCount() int { return len(v.corrections) }
 
-// CorrectRow replaces numbers of the row at index by the cells in data, which is a row.Row.Data with one version of each column
+// CorrectRow replaces numbers of the row at index by the cells of newer, which has one version of each column
 // and one timestamp. positions has the position of each leading cell's column, or -1 to omit it. Unless
 // each old and new value is a number of its column, it changes nothing and reports false.
-func (v *Vectors) CorrectRow(index int, data []byte, positions []int) bool {
-	previousCount := len(v.corrections)
+func (v *Vectors) CorrectRow(index int, newer *row.Row, positions []int) bool {
+	previousCount, data := len(v.corrections), newer.Data
 	for _, position := range positions {
 		if len(data) == 0 || data[0]&(0x80|cellHasOffset|cellHasOlderVersion) != 0 || int(data[0]>>cellFlagBits) >= len(data) {
 			v.corrections = v.corrections[:previousCount]
@@ -93,12 +93,12 @@ func (v *Vectors) CorrectRow(index int, data []byte, positions []int) bool {
 			continue
 		}
 		column := &v.Block.Columns[position]
-		number, isNumber := column.parseValue(value)
+		number, isNumber := column.ParseValue(value)
 		if !isNumber || column.codes.get(v.Block.data, index) != CodeNumber {
 			v.corrections = v.corrections[:previousCount]
 			return false
 		}
-		v.corrections = append(v.corrections, correction{int32(index), int32(position), number})
+		v.corrections = append(v.corrections, correction{int32(index), int32(position), number, newer.MinTimestamp})
 	}
 	for _, added := range v.corrections[previousCount:] {
 		if numbers := v.numbers[added.position]; len(numbers) > 0 {

@@ -61,20 +61,26 @@ func (r *Row) AppendCells(cells []Cell) ([]Cell, error) {
 	return cells, reader.Err()
 }
 
-// GetValueAt returns the value of the cell at index. It is empty if there is no such cell.
-func (r *Row) GetValueAt(index int) []byte {
-	data, start, end := r.Data, 0, 0
-	for ; index >= 0; index-- {
-		// Most headers take one byte, and this path keeps the offset in a register.
-		if end < len(data) && data[end]&(0x80|cellHasTimestamp) == 0 {
-			start, end = end+1, end+1+int(data[end]>>cellFlagBits)
-		} else {
-			decoder := Decoder{input: data, offset: min(end, len(data))}
-			_, _, value := decoder.readCell()
-			start, end = decoder.offset-len(value), decoder.offset
+// SkipColumns skips columnCount columns of data, which is a Row.Data or a previous rest. It returns the newest
+// value of the next column, which is empty if there is none, and the data from that column on.
+func SkipColumns(data []byte, columnCount int) (value, rest []byte) {
+	for cellStart := 0; cellStart < len(data); {
+		// Most headers take one byte, and this path keeps the offsets in registers.
+		header := data[cellStart]
+		start, end := cellStart+1, cellStart+1+int(header>>cellFlagBits)
+		if header&(0x80|cellHasTimestamp) != 0 {
+			decoder := Decoder{input: data, offset: cellStart}
+			_, _, stored := decoder.readCell()
+			start, end = decoder.offset-len(stored), decoder.offset
+		}
+		if columnCount == 0 {
+			return data[start:min(end, len(data))], data[cellStart:]
+		}
+		if cellStart = end; header&cellHasOlderVersion == 0 {
+			columnCount--
 		}
 	}
-	return data[start:min(end, len(data))]
+	return nil, nil
 }
 
 // GetDigest hashes the row's cells, for ConditionDigestEquals. An absent row

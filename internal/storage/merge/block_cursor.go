@@ -23,11 +23,16 @@ type blockCursor struct {
 	// writesTimestamps is that of scanRules.
 	writesTimestamps bool
 
-	// The other fields describe the plannedGeneration of block, under the rules of the scan.
+	// These describe the plannedLayoutGeneration of block, under the rules of the scan. layout names the selected columns.
+	plannedLayoutGeneration uint64
+	columnSet               uint64
+	layout                  []byte
+	minTimestamps           []int64
+	correction              correctionPlan
+
+	// The other fields describe the plannedGeneration of block.
 	plannedGeneration uint64
 	vectors           columnar.Vectors
-	// layout names the selected columns.
-	layout []byte
 	// verdicts is empty if every row has verdictSelected.
 	verdicts []verdict
 	scratch  []int64
@@ -73,29 +78,39 @@ func (b *blockCursor) planBlock(combiner *Combiner) {
 		return
 	}
 	b.plannedGeneration, b.recordEnd, b.verdicts = block.Generation, 0, b.verdicts[:0]
-	var columnSet uint64
-	var minTimestamps [columnar.MaxColumnCount]int64
-	selected, hasDenseColumn := combiner.selection.TimeRange, false
+	if b.vectors.Block != block || b.plannedLayoutGeneration != block.LayoutGeneration {
+		b.selectColumns(combiner)
+	}
+	b.vectors.Reset(block, b.columnSet)
+	selected, hasDenseColumn, minTimestamps := combiner.selection.TimeRange, false, b.minTimestamps
 	isRetained := selected.Contains(block.MinTimestamp) && selected.Contains(block.MaxTimestamp)
+	for position, column := range b.vectors.IterateColumns() {
+		isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]
+		hasDenseColumn = hasDenseColumn || column.HasOnlyNumbers()
+	}
+	// A row that has a number in some column is plain, and a plain row has a cell.
+	hasDecidedStates := block.HasUniformState() && b.judgeState(block.GetState(0)) == 0 || hasDenseColumn && b.judgeState(int64(row.MultiTimestamp)) == 0
+	if !isRetained || !hasDecidedStates || !hasDenseColumn && !b.vectors.HasAllColumns() {
+		b.judgeRows(combiner, minTimestamps, isRetained, hasDecidedStates)
+	}
+}
+
+// selectColumns applies the rules of combiner to the names of the block's columns.
+func (b *blockCursor) selectColumns(combiner *Combiner) {
+	block := b.block
+	b.plannedLayoutGeneration, b.columnSet, b.correction.layout = block.LayoutGeneration, 0, b.correction.layout[:0]
+	b.minTimestamps = slices.Grow(b.minTimestamps[:0], len(block.Columns))[:len(block.Columns)]
 	for position := range block.Columns {
 		column := &block.Columns[position]
 		if !combiner.hasAllColumns && !combiner.selection.HasColumn(column.Column) {
 			continue
 		}
 		if rule := combiner.retention.getRule(column.Family); rule.maxVersions > 0 {
-			columnSet |= 1 << position
-			minTimestamps[position] = combiner.getExpiryTime() - rule.ttl
-			isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]
-			hasDenseColumn = hasDenseColumn || column.HasOnlyNumbers()
+			b.columnSet |= 1 << position
+			b.minTimestamps[position] = combiner.getExpiryTime() - rule.ttl
 		}
 	}
-	b.vectors.Reset(block, columnSet)
-	b.layout = block.AppendLayout(b.layout[:0], columnSet)
-	// A row that has a number in some column is plain, and a plain row has a cell.
-	hasDecidedStates := block.HasUniformState() && b.judgeState(block.GetState(0)) == 0 || hasDenseColumn && b.judgeState(int64(row.MultiTimestamp)) == 0
-	if !isRetained || !hasDecidedStates || !hasDenseColumn && !b.vectors.HasAllColumns() {
-		b.judgeRows(combiner, &minTimestamps, isRetained, hasDecidedStates)
-	}
+	b.layout = block.AppendLayout(b.layout[:0], b.columnSet)
 }
 
 // judgeState returns verdictUndecided for a row that is not its selected columns as they are stored.
@@ -109,7 +124,7 @@ func (b *blockCursor) judgeState(state int64) verdict {
 }
 
 // judgeRows fills verdicts. A cell of a column has expired if it is below that column's element of minTimestamps.
-func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps *[columnar.MaxColumnCount]int64, isRetained, hasDecidedStates bool) {
+func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps []int64, isRetained, hasDecidedStates bool) {
 	block, count, selected := b.block, b.block.GetCount(), combiner.selection.TimeRange
 	b.verdicts, b.scratch = slices.Grow(b.verdicts, count)[:count], slices.Grow(b.scratch[:0], 2*count)[:2*count]
 	verdicts, scratch, codes := b.verdicts, b.scratch[:count], b.scratch[count:]
@@ -123,7 +138,8 @@ func (b *blockCursor) judgeRows(combiner *Combiner, minTimestamps *[columnar.Max
 	firstPosition := bits.TrailingZeros64(b.vectors.ColumnSet)
 	for position, column := range b.vectors.IterateColumns() {
 		// A cell with the timestamp and the TTL of its row's first cell has the verdict of that.
-		if first := &block.Columns[firstPosition]; column != first && first.HasOnlyNumbers() && first.HasRowTimestamps() && column.HasRowTimestamps() &&
+		first := &block.Columns[firstPosition]
+		if column != first && (first.HasOnlyNumbers() || column.HasCodesOf(first)) && first.HasRowTimestamps() && column.HasRowTimestamps() &&
 			minTimestamps[position] == minTimestamps[firstPosition] {
 			continue
 		}

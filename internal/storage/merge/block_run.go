@@ -1,7 +1,7 @@
 package merge
 
 import (
-	"math/bits"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -15,8 +15,8 @@ type RunReducer interface {
 }
 
 const (
-	// These keep the vectors of a RowDecoder in the processor's cache, and bound a cursor's memory.
-	maxWindowRowCount, maxWindowCellCount = 256, 2048
+	// maxWindowElementCount keeps the vectors of a RowDecoder in the processor's cache, and bounds a cursor's memory.
+	maxWindowElementCount = 4096
 	// maxRunBytes bounds what a run adds to a page before its memory is charged.
 	maxRunBytes = 32 << 10
 	// In a reduced page, a row of a run counts for its stored size over storedByteRatio, and for at least
@@ -25,17 +25,14 @@ const (
 )
 
 // passRun takes the rows from the winner's on that are in its block and in no other source, up to
-// a range tombstone or a limit of the page. A row that another source has too is a patch: it
+// a range tombstone or a limit of the page. A row that another source has too is a patch. Unless it is a correction, it
 // divides two runs, and goes to the Combiner, as any row does that the block's vectors do not decide.
 func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
 	m, current := &r.merger, r.merger.winner.inBlock
 	current.planBlock(&r.combiner)
 	index, previousSize := current.index, page.GetSize()
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, previousSize+min(limits.Bytes, maxRunBytes)
-	restCount, correctionCount := m.measureBlockRun(), 0
-	if r.runReducer != nil {
-		restCount, correctionCount = r.extendRun(restCount, limits.RowCount)
-	}
+	restCount := r.extendRun(m.measureBlockRun(), limits.RowCount)
 	for restCount > 0 && page.GetRowCount() < endRowCount && page.GetSize() < endSize && limits.DeltaCount > 0 {
 		verdict, rowCount := current.measureVerdict(index, m.step, restCount)
 		switch verdict {
@@ -58,7 +55,7 @@ func (r *Reader) passRun(limits Limits, page *row.PageBuilder) error {
 	r.lastKey = current.block.AppendKey(r.lastKey[:0], index-m.step)
 	m.key = r.lastKey
 	err := r.leaveRun((index-current.index)*m.step, page)
-	if err == nil && correctionCount > 0 {
+	if correctionCount, _ := slices.BinarySearch(r.correctedIndexes, index); err == nil && correctionCount > 0 {
 		m.stats.SkippedCount += correctionCount
 		err = m.advanceWinner(correctionCount)
 	}
@@ -124,7 +121,7 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 		return rowCount
 	}
 	// The encoding of a block tells of all its cells, so only a page that has them all may get it.
-	isWhole := maxRowCount == current.block.GetCount() && current.vectors.HasAllColumns()
+	isWhole := maxRowCount == current.block.GetCount() && current.vectors.HasAllColumns() && current.vectors.GetCorrectionCount() == 0
 	if isWhole && page.PermitsSeries && row.MinSeriesRowBytes*maxRowCount <= endSize-page.GetSize() && current.block.AppendAsSeries(page, step < 0) {
 		return maxRowCount
 	}
@@ -132,12 +129,13 @@ func (r *Reader) appendRun(index, maxRowCount, endSize int, page *row.PageBuilde
 	for pageColumnSet := uint64(0); rowCount < maxRowCount && page.GetSize() < endSize; {
 		if index < current.recordStart || index >= current.recordEnd {
 			// A window passes the end of the run only by as much as the scan has read, since it may end there.
-			windowCount := min(max(maxRowCount-rowCount, current.decodedCount), maxWindowRowCount, maxWindowCellCount/bits.OnesCount64(current.vectors.ColumnSet))
+			windowCount := min(max(maxRowCount-rowCount, current.decodedCount), maxWindowElementCount/current.block.CountVectors(current.vectors.ColumnSet))
 			last := min(max(index+(windowCount-1)*step, 0), current.block.GetCount()-1)
 			current.decodedCount += windowCount
 			current.recordStart, current.recordEnd = min(index, last), max(index, last)+1
 			records.Reset(current.block, current.vectors.ColumnSet, current.recordStart, current.recordEnd)
 		}
+		records.ApplyCorrections(&current.vectors)
 		if columnSet := records.GetColumnSet(index); columnSet != pageColumnSet {
 			r.layout, pageColumnSet = current.block.AppendLayout(r.layout[:0], columnSet), columnSet
 			page.SetLayout(r.layout)

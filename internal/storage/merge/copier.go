@@ -10,6 +10,8 @@ const (
 	// minRunWinCount is the number of repeated wins after which a run is likely to
 	// be long enough to repay the search for its end.
 	minRunWinCount = 4
+	// After the winner's entries have had no short run, shortRunRetryCount rows precede the next attempt.
+	shortRunRetryCount = 16
 	// An entry with one of uncopyableFlags is never a row as a reader sees it.
 	uncopyableFlags = byte(row.MultiVersion|row.Indirect) | EntryHasNoCells | EntryHasTombstones
 )
@@ -34,7 +36,9 @@ type rowCopier struct {
 	keepsWholeRecords bool
 
 	// generation counts the changes of layout.
-	generation       int
+	generation int
+	// pendingRowCount rows precede the next call of measureShortRun.
+	pendingRowCount  int
 	projectedData    []byte
 	stored, selected row.Row
 }
@@ -89,8 +93,14 @@ func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
 	if flags&c.excludedFlags != 0 || len(c.plan.isKept) == 0 || minTimestamp < c.minTimestamp {
 		return false, nil
 	}
-	if m.consecutiveWinCount >= minRunWinCount && winner.batch.MinTimestamp >= c.minTimestamp {
-		if rowCount := c.measureRun(maxRowCount); rowCount > 0 {
+	if winner.batch.MinTimestamp >= c.minTimestamp {
+		rowCount := 0
+		if m.consecutiveWinCount >= minRunWinCount {
+			rowCount = c.measureRun(maxRowCount)
+		} else if c.pendingRowCount--; c.pendingRowCount < 0 && len(winner.entries) > 1 {
+			rowCount = c.measureShortRun(maxRowCount)
+		}
+		if rowCount > 0 {
 			return true, c.copyRun(rowCount)
 		}
 	}
@@ -150,13 +160,33 @@ func (c *rowCopier) measureRun(maxRowCount int) int {
 			high = distance
 		}
 	}
-	for rowCount := range low {
-		index := start + rowCount*m.step
+	return c.countCopyableRows(low)
+}
+
+// measureShortRun is measureRun within the entries that the winner has read, whose sortKeys save the search.
+func (c *rowCopier) measureShortRun(maxRowCount int) int {
+	m, winner := c.merger, c.merger.winner
+	rowCount := min(m.countLeadingEntries(), maxRowCount)
+	if rowCount < 2 || len(m.nextBoundary) > 0 && m.hasReached(winner.batch.GetKey(int(winner.getEntry().index)+(rowCount-1)*m.step), m.nextBoundary) {
+		c.pendingRowCount = shortRunRetryCount
+		return 0
+	}
+	if rowCount == len(winner.entries) && rowCount > minRunWinCount {
+		m.consecutiveWinCount = minRunWinCount
+	}
+	return c.countCopyableRows(rowCount)
+}
+
+// countCopyableRows returns how many of the winner's next maxRowCount entries in a row the current plan can copy.
+func (c *rowCopier) countCopyableRows(maxRowCount int) int {
+	batch, start, step := &c.merger.winner.batch, int(c.merger.winner.getEntry().index), c.merger.step
+	for rowCount := range maxRowCount {
+		index := start + rowCount*step
 		if batch.Flags[index]&c.excludedFlags != 0 || batch.LayoutIndexes[index] != batch.LayoutIndexes[start] {
 			return rowCount
 		}
 	}
-	return low
+	return maxRowCount
 }
 
 // copyRun appends the winner's next rowCount entries to the page, and moves past them.

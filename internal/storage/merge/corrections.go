@@ -6,11 +6,14 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// A reducer gets no timestamps, so a newer row that only replaces numbers need not end its run: they are
-// written into the block's vectors. That takes a fifth of the time of a patch that divides the run.
+// A newer row that only replaces numbers need not end a forward run: they are written into the block's
+// vectors. That takes a fifth of the time of a patch that divides the run. A page has one timestamp for each
+// row of a run, so there a correction must replace every selected cell.
 
 // correctionPlan is what the rules of a scan and the winner's block mean for the layout of a correction.
 type correctionPlan struct {
+	// layout is empty if the other fields are not set.
+	layout []byte
 	// positions is the argument of columnar.Vectors.CorrectRow, and columnSet has its columns.
 	positions    []int
 	columnSet    uint64
@@ -20,10 +23,14 @@ type correctionPlan struct {
 }
 
 func (r *Reader) planCorrection(layout []byte) {
-	plan, block := &r.correction, r.merger.winner.inBlock.block
-	if plan.isUsable = len(layout) <= maxPlannedLayoutBytes; !plan.isUsable {
+	plan, block := &r.merger.winner.inBlock.correction, r.merger.winner.inBlock.block
+	if len(layout) > 0 && string(layout) == string(plan.layout) {
 		return
 	}
+	if plan.layout, plan.isUsable = plan.layout[:0], len(layout) > 0 && len(layout) <= maxPlannedLayoutBytes; !plan.isUsable {
+		return
+	}
+	plan.layout = append(plan.layout, layout...)
 	r.copier.resetLayout()
 	rules, position := r.combiner.getPlan(layout), 0
 	plan.positions, plan.columnSet, plan.minTimestamp, plan.isUsable = plan.positions[:0], 0, r.combiner.getMinTimestamp(rules), r.combiner.returnsOneVersion(rules)
@@ -45,41 +52,39 @@ func (r *Reader) planCorrection(layout []byte) {
 	}
 }
 
-// extendRun takes the result of measureBlockRun for a reducer. It applies the corrections with which the runner-up
-// continues, and returns the length of the run then, at most maxRowCount. After the winner has passed
-// that run, the runner-up is the winner, and must pass correctionCount entries.
-func (r *Reader) extendRun(rowCount, maxRowCount int) (_, correctionCount int) {
+// extendRun takes the result of measureBlockRun. It applies the corrections with which the runner-up continues,
+// and returns the length of the run then, at most maxRowCount. After the winner has passed some of
+// correctedIndexes, the runner-up is the winner, and must pass as many entries.
+func (r *Reader) extendRun(rowCount, maxRowCount int) int {
 	m, current := &r.merger, r.merger.winner.inBlock
+	r.correctedIndexes = r.correctedIndexes[:0]
 	index, end := current.index+rowCount, min(current.endIndex, current.index+maxRowCount)
-	if rowCount == 0 || index >= end || len(current.verdicts) > 0 || r.combiner.selection.TimeRange.End != 0 {
-		return rowCount, 0
+	if m.isReverse() || rowCount == 0 || index >= end || len(current.verdicts) > 0 || r.combiner.selection.TimeRange.End != 0 {
+		return rowCount
 	}
 	newerIndex := m.format.getCursorIndex(m.findRunnerUp())
 	if newerIndex >= m.winnerIndex || !m.cursors[newerIndex].isInBatch() {
-		return rowCount, 0
+		return rowCount
 	}
-	newer, layoutIndex := &m.cursors[newerIndex], -1
+	newer := &m.cursors[newerIndex]
 	for entryIndex := int(newer.getEntry().index); index < end; entryIndex++ {
 		if r.lastKey = current.block.AppendKey(r.lastKey[:0], index); !bytes.Equal(r.lastKey, newer.batch.GetKey(entryIndex)) {
 			break
 		}
-		if correctionCount == 0 {
+		if len(r.correctedIndexes) == 0 {
 			end = min(end, m.findEndBeforeOthers(newer))
 		}
-		if next := int(newer.batch.LayoutIndexes[entryIndex]); next != layoutIndex {
-			r.planCorrection(newer.batch.getLayout(entryIndex))
-			layoutIndex = next
-		}
+		r.planCorrection(newer.batch.getLayout(entryIndex))
 		if index >= end || !r.applyCorrection(&newer.batch, entryIndex, index) {
 			break
 		}
-		if correctionCount++; entryIndex+1 == newer.endIndex {
+		if r.correctedIndexes = append(r.correctedIndexes, index); entryIndex+1 == newer.endIndex {
 			index++
 			break
 		}
 		index = current.block.SearchForward(index, newer.batch.GetKey(entryIndex+1))
 	}
-	return min(index, end) - current.index, correctionCount
+	return min(index, end) - current.index
 }
 
 // findEndBeforeOthers returns an index of the winner's block before which no cursor but newer has a key, and no boundary lies.
@@ -99,16 +104,24 @@ func (m *merger) findEndBeforeOthers(newer *cursor) int {
 
 // applyCorrection reports whether the vectors now have the combination of the entry and the block's row at index.
 func (r *Reader) applyCorrection(batch *Batch, entryIndex, index int) bool {
-	plan, current, flags := &r.correction, r.merger.winner.inBlock, batch.Flags[entryIndex]
+	current, flags := r.merger.winner.inBlock, batch.Flags[entryIndex]
+	plan := &current.correction
 	if !plan.isUsable || flags&^byte(row.Complete) != 0 || flags != 0 && plan.columnSet != current.vectors.ColumnSet {
+		return false
+	}
+	if current.writesTimestamps && (plan.columnSet != current.vectors.ColumnSet || current.hasSeveralTimestamps(index)) {
 		return false
 	}
 	var newer row.Row
 	newer.DecodeRecord(batch.GetEntries(entryIndex, entryIndex+1))
 	// Most corrections are above every cell of the block.
 	if newer.MinTimestamp < plan.minTimestamp || newer.MinTimestamp < current.block.MaxTimestamp &&
-		(row.Flags(current.block.GetState(index))&row.MultiTimestamp != 0 || newer.MinTimestamp < current.block.GetRowTimestamp(index)) {
+		(current.hasSeveralTimestamps(index) || newer.MinTimestamp < current.block.GetRowTimestamp(index)) {
 		return false
 	}
-	return r.combiner.selection.KeysOnly || current.vectors.CorrectRow(index, newer.Data, plan.positions)
+	return r.combiner.selection.KeysOnly || current.vectors.CorrectRow(index, &newer, plan.positions)
+}
+
+func (b *blockCursor) hasSeveralTimestamps(index int) bool {
+	return row.Flags(b.block.GetState(index))&row.MultiTimestamp != 0
 }

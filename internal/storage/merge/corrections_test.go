@@ -74,6 +74,10 @@ func TestCorrectedRunMatchesModel(t *testing.T) {
 					require.Equal(t, expectedRows, reducer.rows, "selection=%+v, limits=%+v", selection, limits)
 					require.Greater(t, 3*reducer.runRowCount, len(expectedRows))
 				}
+				for index, limits := range []merge.Limits{{}, {}, {RowCount: 61}, {Bytes: 1000}, {Bytes: 3000}} {
+					files.permitsSeries = index%2 == 0
+					compareScan(t, files, g.expected, keys, false, limits, &selection)
+				}
 			}
 		})
 	}

@@ -134,6 +134,17 @@ func (q *cursorQueue) findRunnerUp() sortKey {
 	return runnerUp
 }
 
+// countLeadingEntries returns how many of the winner's entries have a key that precedes those of all other cursors.
+// It omits those that only a truncated part of their key would tell.
+func (q *cursorQueue) countLeadingEntries() (count int) {
+	runnerUp, entries := q.findRunnerUp(), q.winner.entries
+	runnerUp.low &^= q.format.indexMask
+	for count < len(entries) && entries[len(entries)-1-count].sortKey.isBelow(runnerUp) {
+		count++
+	}
+	return count
+}
+
 // getKey returns the key that abbreviated stands for, or nil for an exhausted cursor.
 func (q *cursorQueue) getKey(abbreviated sortKey) []byte {
 	if q.format.isTied(abbreviated, maxSortKey) {

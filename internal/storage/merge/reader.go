@@ -83,7 +83,8 @@ type Reader struct {
 	// seekingReducer is nil, or that reducer.
 	seekingReducer  SeekingReducer
 	lastKey, layout []byte
-	correction      correctionPlan
+	// correctedIndexes are the rows of the winner's block whose corrections the last extendRun has applied.
+	correctedIndexes []int
 }
 
 func (r *Reader) setQuery(query *Query) {

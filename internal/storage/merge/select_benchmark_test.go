@@ -140,4 +140,22 @@ func BenchmarkSelectOneDay(b *testing.B) {
 	}
 }
 
+// BenchmarkSelectRecent sums each meter's rows that are in no columnar block yet.
+func BenchmarkSelectRecent(b *testing.B) {
+	readings, err := schema.Parse(schema.Definition{Key: "{meter:10}#{time:unix}", Columns: "meter bigint, time timestamptz, a numeric", Family: "m"})
+	require.NoError(b, err)
+	for _, set := range []readingSet{{name: "unflushed", fileCount: 1, readingCount: 96, isLive: true}, {name: "runs of 4", fileCount: 24, readingCount: 4}} {
+		set.meterCount, set.isDecimal = 2000, true
+		b.Run(set.name, func(b *testing.B) {
+			files, page := set.newStore(b), new(row.PageBuilder)
+			query := &aggregate.Select{Schema: readings, GroupKeys: []aggregate.Operand{{Column: 0}}, Aggregates: []aggregate.Aggregate{{Function: aggregate.FunctionSum, Column: 2}}}
+			start, rowCount := getCPUTime(b), 0
+			for b.Loop() {
+				rowCount += files.runSelect(query, page)
+			}
+			b.ReportMetric(float64(getCPUTime(b)-start)/float64(rowCount), "ns/row")
+		})
+	}
+}
+
 var _ merge.SeekingReducer = (*aggregate.Reducer)(nil)

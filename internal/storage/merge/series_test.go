@@ -257,8 +257,7 @@ func (g *seriesGenerator) compareSeriesReads() {
 		query.PrefixLength, query.Period = 4, selectOne(&g.generator, aggregate.PeriodHour, aggregate.PeriodDay, aggregate.PeriodMonth)
 		query.TimeZone, query.IsIntervalEnd = selectOne(&g.generator, "", "Europe/Berlin", "UTC+05:30"), g.IntN(2) == 0
 	}
-	keys, reducer := g.drawSeriesRange(), aggregate.NewReducer(&aggregate.Plan{Query: &query})
-	var encoded []byte
+	keys, expected := g.drawSeriesRange(), aggregation{Reducer: new(aggregate.Reducer)}
 	for _, expectedRow := range g.expected.Scan(keys, selection) {
 		var builder row.Builder
 		var delta row.Delta
@@ -266,12 +265,16 @@ func (g *seriesGenerator) compareSeriesReads() {
 			builder.AddCell(&cell)
 		}
 		builder.Build([]byte(expectedRow.Key), &delta)
-		encoded = reducer.ReduceRow(encoded, &delta.Row)
+		// A reducer of one row takes no fast path.
+		expected.Reducer = aggregate.NewReducer(&aggregate.Plan{Query: &query})
+		expected.encoded, expected.err = expected.FinishPage(expected.ReduceRow(expected.encoded, &delta.Row))
+		if expected.validRowCount += expected.ValidRowCount; expected.err != nil {
+			break
+		}
 	}
-	encoded, expectedErr := reducer.FinishPage(encoded)
 	actual := g.files.aggregateRows(query, keys, limits, selection)
-	require.Equal(g.t, formatGroups(g.t, encoded), formatGroups(g.t, actual.encoded), "keys=%q, query=%+v, selection=%+v", keys, query, selection)
-	require.Equal(g.t, fmt.Sprint(expectedErr, reducer.ValidRowCount, string(reducer.InvalidKey), string(reducer.InvalidPrefix)),
+	require.Equal(g.t, formatGroups(g.t, expected.encoded), formatGroups(g.t, actual.encoded), "keys=%q, query=%+v, selection=%+v", keys, query, selection)
+	require.Equal(g.t, fmt.Sprint(expected.err, expected.validRowCount, string(expected.InvalidKey), string(expected.InvalidPrefix)),
 		fmt.Sprint(actual.err, actual.validRowCount, string(actual.InvalidKey), string(actual.InvalidPrefix)))
 }
 

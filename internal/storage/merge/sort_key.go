@@ -36,6 +36,12 @@ func selectLower(a, b sortKey) sortKey {
 	return sortKey{high, low}
 }
 
+func (k sortKey) isBelow(other sortKey) bool {
+	_, borrow := bits.Sub64(k.low, other.low, 0)
+	_, borrow = bits.Sub64(k.high, other.high, borrow)
+	return borrow != 0
+}
+
 // sortKeyFormat builds the sortKeys of one merge.
 type sortKeyFormat struct {
 	// prefix is common to all keys. When it shrinks, every sortKey must be built again.

@@ -111,7 +111,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, a row's first cell decides for others only if it is present",
-		"storage/merge/block_cursor.go", " && first.HasOnlyNumbers()", "",
+		"storage/merge/block_cursor.go", " && (first.HasOnlyNumbers() || column.HasCodesOf(first))", "",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -196,7 +196,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: vector, a short integer is refused",
-		"protocol/aggregate/cell_input.go", " && c.stored.Length == 8", "",
+		"protocol/aggregate/cell_input.go", " && format.Length == 8", "",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -226,12 +226,12 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: series, it ends at a row with another code",
-		"protocol/columnar/records.go", "decoded.codes != nil && decoded.codes[next] != decoded.codes[position] || ", "",
+		"protocol/columnar/records.go", "maxCount = countEqualElements(codes,", "_ = countEqualElements(codes,",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
 		"scan: series, it ends at a row with a timestamp offset",
-		"protocol/columnar/records.go", " || decoded.offsets != nil && decoded.offsets[next] != 0", "",
+		"protocol/columnar/records.go", "maxCount = countEqualElements(offsets,", "_ = countEqualElements(offsets,",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -281,7 +281,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: correction, it is not older than any cell",
-		"storage/merge/corrections.go", "row.Flags(current.block.GetState(index))&row.MultiTimestamp != 0 || ", "",
+		"storage/merge/corrections.go", "current.hasSeveralTimestamps(index) || ", "",
 		"storage/merge", "CorrectedRun",
 	},
 	{
@@ -298,6 +298,41 @@ var scanMutants = []mutant{
 		"scan: correction, a reducer decodes again after it",
 		"protocol/aggregate/cell_input.go", " || c.correctionCount != vectors.GetCorrectionCount()", "",
 		"protocol/aggregate", "SeesACorrection",
+	},
+	{
+		"scan: correction, in a page it replaces every selected cell",
+		"storage/merge/corrections.go", "(plan.columnSet != current.vectors.ColumnSet || ", "(",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, in a page its row has one timestamp",
+		"storage/merge/corrections.go", " || current.hasSeveralTimestamps(index))", ")",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: correction, its entry is passed only with its row",
+		"storage/merge/block_run.go", "r.correctedIndexes, index)", "r.correctedIndexes, index+1)",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: stored block, it has no correction",
+		"storage/merge/block_run.go", " && current.vectors.GetCorrectionCount() == 0", "",
+		"storage/merge", "CorrectedRun|SeriesExpand",
+	},
+	{
+		"scan: series of a reducer, its keys have one length",
+		"protocol/aggregate/series.go", "len(key), len(key)", "len(key), row.MaxKeyBytes",
+		"protocol/aggregate", "FuzzSeries",
+	},
+	{
+		"scan: series of a reducer, a gathered row has each cell",
+		"protocol/aggregate/series.go", "if cell.skippedCount < 0 {", "if cell.skippedCount = max(cell.skippedCount, 0); false {",
+		"protocol/aggregate", "FuzzSeries",
+	},
+	{
+		"scan: series of a reducer, a block is entered again after gathered rows",
+		"protocol/aggregate/series.go", "r.vectors = nil", "",
+		"protocol/aggregate", "FuzzPlan",
 	},
 	{
 		"scan: stored block, the page has all its columns",
@@ -318,6 +353,41 @@ var scanMutants = []mutant{
 		"scan: series, it has one prefix",
 		"protocol/columnar/series.go", "k.middles.isEmpty() && k.tails.isEmpty() && ", "",
 		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: block, its columns are selected again for another layout",
+		"storage/merge/block_cursor.go", " || b.plannedLayoutGeneration != block.LayoutGeneration", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: correction, it is planned again for another block",
+		"storage/merge/block_cursor.go", "0, b.correction.layout[:0]", "0, b.correction.layout",
+		"storage/merge", "CorrectedRun",
+	},
+	{
+		"scan: short run, it ends before a key of another source",
+		"storage/merge/queue.go", "runnerUp.low &^= q.format.indexMask", "",
+		"storage/merge", "MatchModel",
+	},
+	{
+		"scan: short run, it ends before a boundary",
+		"storage/merge/copier.go", "rowCount < 2 || len(m.nextBoundary) > 0 &&", "rowCount < 2 || false &&",
+		"storage/merge", "MatchModel",
+	},
+	{
+		"scan: memtable, a leaf's sibling is found in the current order",
+		"storage/memtable/cursor.go", "parent.page.hasOrder(&parent.order) && ", "",
+		"storage/memtable", "Split",
+	},
+	{
+		"scan: memtable, the sibling of a full leaf is searched",
+		"storage/memtable/cursor.go", " || leaf.count == slotCount", "",
+		"storage/memtable", "Split",
+	},
+	{
+		"scan: memtable, a full sibling is searched",
+		"storage/memtable/cursor.go", " && leaf.count < slotCount", "",
+		"storage/memtable", "Split",
 	},
 	{
 		"a group does not retain the key of a seek",
