@@ -16,16 +16,16 @@ type sharedSet struct {
 func (t *Table) Clone() Table {
 	clone := Table{Horizon: t.Horizon}
 	for _, bucket := range t.buckets {
-		if len(bucket.members) > 0 {
+		if bucket.entryCount > 0 {
 			set := &sharedSet{idSet: bucket.idSet}
 			set.tableCount.Store(1)
-			bucket.shared, bucket.idSet = append(slices.Clip(bucket.shared), set), newIDSet()
+			bucket.shared, bucket.idSet = append(slices.Clip(bucket.shared), set), idSet{}
 		}
 		for _, set := range bucket.shared {
 			set.tableCount.Add(1)
 		}
 		cloned := *bucket
-		cloned.idSet = newIDSet()
+		cloned.idSet = idSet{}
 		clone.buckets = append(clone.buckets, &cloned)
 	}
 	return clone

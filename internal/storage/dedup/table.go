@@ -23,8 +23,6 @@ const (
 	bucketTimeBits = 22
 	// memberBits is the number of low id bits that one bitmap covers.
 	memberBits = 6
-	// requestMapEntryBytes estimates the memory of one entry of a bucket's maps.
-	requestMapEntryBytes = 48
 )
 
 // idGroup is a request id without its low bits. The ids of one batch are
@@ -66,31 +64,6 @@ type timeBucket struct {
 	waitMark int64
 }
 
-type idSet struct {
-	members     map[idGroup]uint64
-	resultSpans map[resultKey][2]int
-	results     []byte
-}
-
-func newIDSet() idSet { return idSet{members: map[idGroup]uint64{}} }
-
-func (s *idSet) getResult(entry Entry) (result Result, isFound bool) {
-	if s.members[entry.group]&entry.members == 0 {
-		return nil, false
-	}
-	span := s.resultSpans[resultKey{entry.group, entry.members}]
-	return s.results[span[0]:span[1]], true
-}
-
-func (s *idSet) getSizeBytes() int64 {
-	return int64((len(s.members)+len(s.resultSpans))*requestMapEntryBytes + cap(s.results))
-}
-
-type resultKey struct {
-	group  idGroup
-	member uint64
-}
-
 // FindResult returns the result of an applied id, or an error if it cannot tell.
 func (t *Table) FindResult(id row.RequestID, now int64) (result Result, isApplied bool, err error) {
 	if issueTime := id.GetIssueTime(); issueTime > maxIssueTime {
@@ -130,23 +103,14 @@ func bindToRow(id row.RequestID, key []byte) row.RequestID {
 func (t *Table) AddEntry(entry Entry) {
 	index, exists := t.findBucket(entry.group)
 	if !exists {
-		t.buckets = slices.Insert(t.buckets, index, &timeBucket{
-			number: entry.group.issueTime >> bucketTimeBits, idSet: newIDSet(),
-		})
+		t.buckets = slices.Insert(t.buckets, index, &timeBucket{number: entry.group.issueTime >> bucketTimeBits})
 	}
 	bucket := t.buckets[index]
 	bucket.idleTime = 0
 	t.HasIDsBelowFloor = t.HasIDsBelowFloor || entry.group.issueTime < t.Floor
-	bucket.members[entry.group] |= entry.members
-	if len(entry.result) > 0 {
-		_, markedTimestamp := entry.result.cutWaitMark()
-		bucket.waitMark = max(bucket.waitMark, markedTimestamp)
-		if bucket.resultSpans == nil {
-			bucket.resultSpans = map[resultKey][2]int{}
-		}
-		bucket.resultSpans[resultKey{entry.group, entry.members}] = [2]int{len(bucket.results), len(bucket.results) + len(entry.result)}
-		bucket.results = append(bucket.results, entry.result...)
-	}
+	_, markedTimestamp := entry.result.cutWaitMark()
+	bucket.waitMark = max(bucket.waitMark, markedTimestamp)
+	bucket.addEntry(entry)
 }
 
 // AppendHotSpans appends the memory that the lookup of a new id needs.
