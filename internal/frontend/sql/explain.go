@@ -196,6 +196,9 @@ func (n *joinNode) explainNode(w *explainer) ([]string, []node) {
 	if len(n.conditions) > 0 {
 		lines = append(lines, "Condition: "+w.describeConditions(n.conditions))
 	}
+	if n.isBatched {
+		lines = append(lines, "A large second input is joined in batches")
+	}
 	if n.classScan != nil {
 		lines = append(lines, "The servers group across "+n.keys[probeSide][0].name+" where the second input's other columns are equal")
 	}

@@ -32,6 +32,7 @@ var queryGrammar = map[string]string{
 		`SELECT kind, {extreme}(meter_id) FROM events r WHERE {eventFilter} GROUP BY 1 | SELECT kind, {extreme}(time) FROM events r WHERE {eventFilter} GROUP BY 1 | ` +
 		`SELECT meter_id, count(note), count(DISTINCT kind) FROM events r WHERE {eventFilter} GROUP BY 1`,
 	"joinQuery": `SELECT r.time, r.kwh, m.* FROM {join} WHERE {joinFilter} | SELECT {joinKey}, {aggregate}, {joinAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1 | ` +
+		`SELECT m.meter_id, {key}, {simpleAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1, 2 | SELECT m.meter_id, {joinAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1 ORDER BY 1 | ` +
 		`SELECT r.meter_id, {joinAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1 ORDER BY 1 {direction} | ` +
 		`SELECT {joinKey}, {key}, {simpleAggregate}, {simpleAggregate} FROM {join} WHERE {joinFilter} GROUP BY 1, 2 | SELECT {simpleAggregate}, {joinAggregate} FROM {join} WHERE {joinFilter} | ` +
 		`SELECT f.name, {key}, {simpleAggregate} FROM {join} {joinType} feeders f ON f.feeder_id = m.feeder_id WHERE {joinFilter} GROUP BY 1, 2 | ` +
@@ -46,6 +47,9 @@ var queryGrammar = map[string]string{
 		`SELECT count(*), sum(kwh) FROM readings r WHERE {filter} AND r.meter_id {not} IN (SELECT {meterColumn} FROM meters m WHERE {meterFilter}) | ` +
 		`SELECT m.meter_id, (SELECT {simpleAggregate} FROM readings r WHERE r.meter_id = m.meter_id AND {filter}) AS x FROM meters m | ` +
 		`SELECT * FROM meters m WHERE {not} EXISTS (SELECT 1 FROM readings r WHERE r.meter_id = m.meter_id AND r.time > m.installed AND {filter}) | ` +
+		`SELECT * FROM meters m WHERE {meterFilter} AND {exists} | SELECT m.feeder_id, count(*) FROM meters m WHERE {exists} AND {exists} GROUP BY 1 | ` +
+		`SELECT m.meter_id, e FROM (SELECT *, {exists} AS e FROM meters m) m {joinType} feeders f USING (feeder_id) WHERE e AND {not} e | ` +
+		`SELECT {key}, {simpleAggregate} FROM readings r WHERE {filter} AND {not} EXISTS (SELECT 1 FROM meters m WHERE m.meter_id = r.{readingColumn} AND {meterFilter}) GROUP BY 1 | ` +
 		`SELECT m.serial, l.* FROM meters m {lateralType} LATERAL (SELECT time, kwh + m.rate AS x, 1 AS one FROM readings r WHERE r.meter_id = m.meter_id AND {filter} ORDER BY time DESC LIMIT 2) l ON {meterFilter} | ` +
 		`SELECT * FROM (SELECT meter_id, time FROM readings r WHERE {filter} UNION {all} SELECT meter_id, time FROM events r WHERE {eventFilter}) r WHERE {keyFilter} | ` +
 		`SELECT m.meter_id, s.* FROM meters m {joinType} (SELECT meter_id, {simpleAggregate} AS x, coalesce(max(pulses), 0) AS y FROM readings r WHERE {filter} GROUP BY 1) s ON s.meter_id = m.meter_id WHERE {meterFilter} | ` +
@@ -55,11 +59,13 @@ var queryGrammar = map[string]string{
 		`readings r JOIN meters m USING (meter_id) | readings r {joinType} meters m ON r.pulses = m.feeder_id | readings r {joinType} meters m ON r.meter_id = m.feeder_id AND {meterFilter} | ` +
 		`meters m LEFT JOIN readings r ON r.meter_id = m.meter_id AND r.time > m.installed`,
 	"joinType": `JOIN | JOIN | LEFT JOIN | LEFT JOIN | RIGHT JOIN | FULL JOIN`, "lateralType": `JOIN | LEFT JOIN`,
-	"eventJoin":   `true | e.time = r.time | e.kind = 'outage' | e.time < r.time`,
-	"joinFilter":  `{filter} | {meterFilter} | {meterFilter} AND {filter} | ({meterFilter} OR {filter})`,
-	"meterFilter": `true | m.feeder_id = 7 | m.feeder_id IS {not} NULL | m.rate > 1 | m.meter_id {comparison} {meter} | m.serial LIKE '%7%' | m.meter_id IN (1, 12, 42) | m.meter_id IN (1, 2, 4) | m.meter_id < 5`,
-	"meterColumn": `meter_id | feeder_id | rate`,
-	"joinKey":     `m.feeder_id | m.serial | m.meter_id | r.meter_id | m.rate | {key} | m.feeder_id + r.pulses`,
+	"eventJoin":     `true | e.time = r.time | e.kind = 'outage' | e.time < r.time`,
+	"joinFilter":    `{filter} | {meterFilter} | {meterFilter} AND {filter} | ({meterFilter} OR {filter})`,
+	"meterFilter":   `true | m.feeder_id = 7 | m.feeder_id IS {not} NULL | m.rate > 1 | m.meter_id {comparison} {meter} | m.serial LIKE '%7%' | m.meter_id IN (1, 12, 42) | m.meter_id IN (1, 2, 4) | m.meter_id < 5`,
+	"exists":        `{not} EXISTS (SELECT 1 FROM readings r WHERE r.meter_id = m.{meterColumn} AND {filter}) | {not} EXISTS (SELECT FROM feeders f WHERE m.feeder_id = f.feeder_id AND f.name <> 'north')`,
+	"readingColumn": `meter_id | meter_id | pulses`,
+	"meterColumn":   `meter_id | feeder_id | rate`,
+	"joinKey":       `m.feeder_id | m.serial | m.meter_id | r.meter_id | m.rate | {key} | m.feeder_id + r.pulses`,
 	"joinAggregate": `count(*) | count(m.rate) | sum(r.kwh * m.rate) | max(m.serial) | count(DISTINCT m.feeder_id) | sum(r.kwh) FILTER (WHERE {meterFilter}) | count(*) FILTER (WHERE {joinFilter}) | sum(m.rate) | ` +
 		`sum(m.rate) FILTER (WHERE {filter}) | sum(CASE WHEN r.quality IS NULL THEN m.rate ELSE r.kwh END) | sum(coalesce(r.pulses, 7)) | count(coalesce(r.quality, m.serial)) | sum(r.kwh * CASE WHEN {keyFilter} THEN m.rate ELSE 0.2 END)`,
 	"eventFilter": `true | r.kind {comparison} {kind} | r.kind IN ({kind}, {kind}) AND {keyFilter} | {keyFilter} | r.kind = {kind} AND r.meter_id = {meter} | r.note {not} LIKE {pattern}`,

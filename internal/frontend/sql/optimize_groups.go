@@ -55,7 +55,8 @@ func (n *aggregateNode) pushPartialGroups(b *builder) {
 	if lastJoin != nil {
 		keyCount := len(p.groups.keys)
 		p.requireColumns(lastJoin.keys[probeSide]...)
-		if len(p.groups.keys) == keyCount || !p.canScanByClass(lastJoin) {
+		// A scan for each class needs that only the key ranges decide a match.
+		if len(p.groups.keys) == keyCount || lastJoin.isPreserved != [2]bool{} || len(lastJoin.conditions) > 0 || len(lastJoin.keySets) > 1 || !lastJoin.hasKeyRanges() {
 			lastJoin = nil
 		}
 	}
@@ -64,21 +65,13 @@ func (n *aggregateNode) pushPartialGroups(b *builder) {
 	}
 	// With the whole row key in the group key, each row would be a group.
 	isRowKey := !slices.ContainsFunc(p.scan.schema.KeyParts, func(part schema.KeyPart) bool { return findExpression(p.sources, p.scan.columns[part.Column]) < 0 })
-	if p.hasFailed || p.termBudget < 0 || p.scan.disablesPushdown || p.scan.isOrdered || isRowKey && lastJoin == nil {
+	if p.hasFailed || p.termBudget < 0 || p.scan.disablesPushdown || p.scan.isOrdered || p.scan.prefixPartCount > 0 || isRowKey && lastJoin == nil {
 		return
 	}
 	n.keys, n.calls, p.scan.groups = keys, calls, &p.groups
 	if lastJoin != nil {
 		lastJoin.classScan = p.scan
 	}
-}
-
-// canScanByClass reports whether the keys of join become key ranges, and nothing else decides a match.
-func (p *groupPlanner) canScanByClass(join *joinNode) bool {
-	return join.isPreserved == [2]bool{} && len(join.conditions) == 0 && len(join.keySets) == 1 && isEqual(join.keys[probeSide][0], p.scan.getKeyColumn(0)) &&
-		slices.ContainsFunc(p.scan.predicates, func(predicate serverPredicate) bool {
-			return slices.Contains(predicate.condition.arguments, join.keySets[0])
-		})
 }
 
 // addKey returns the slot of a group key on the servers.

@@ -52,6 +52,64 @@ func (n *joinNode) pushConditions(b *builder, conditions []*expression) node {
 	for side, input := range n.inputs {
 		n.inputs[side] = input.pushConditions(b, slices.Concat(pushed[side], derived[side]))
 	}
+	build := findScan(n.inputs[buildSide])
+	n.isBatched = n.hasKeyRanges() && build != nil && len(build.schema.KeyParts) == 1 && build.schema.KeyParts[0].IsOrdered && !build.isReverse &&
+		isEqual(n.keys[buildSide][0], build.getKeyColumn(0))
+	return newFilter(n, conditions)
+}
+
+// findScan returns nil unless plan is a scan, or a filter of one.
+func findScan(plan node) *scanNode {
+	if filter, isFilter := plan.(*filterNode); isFilter {
+		plan = filter.input
+	}
+	scan, _ := plan.(*scanNode)
+	return scan
+}
+
+// hasKeyRanges reports whether the build side's first keys become key ranges of the probe side.
+func (n *joinNode) hasKeyRanges() bool {
+	scan := findScan(n.inputs[probeSide])
+	return scan != nil && len(n.keySets) > 0 && isEqual(n.keys[probeSide][0], scan.getKeyColumn(0)) &&
+		slices.ContainsFunc(scan.predicates, func(predicate serverPredicate) bool {
+			return slices.Contains(predicate.condition.arguments, n.keySets[0])
+		})
+}
+
+// joinSubquery returns the rows of n for which conditions hold. An EXISTS that is correlated only by the first key part of its table
+// would cost a request for each row, and becomes a join with the first row of each key. One table must be small, as meters are.
+func (n *scanNode) joinSubquery(b *builder, conditions []*expression) node {
+	for index, exists := range conditions {
+		isNegated := exists.operation == notOperation
+		if isNegated {
+			exists = exists.arguments[0]
+		}
+		if exists.subquery == nil || exists.subquery.kind != existsSubquery {
+			continue
+		}
+		scan, isScan := exists.subquery.plan.(*scanNode)
+		if !isScan || min(len(scan.schema.KeyParts), len(n.schema.KeyParts)) > 1 {
+			continue
+		}
+		inner, key := *scan, scan.getKeyColumn(0)
+		isCorrelated := func(predicate serverPredicate) bool { return !scan.suppliesAllSlots(predicate.condition) }
+		if inner.predicates = slices.DeleteFunc(slices.Clone(scan.predicates), isCorrelated); len(inner.predicates) != len(scan.predicates)-1 {
+			continue
+		}
+		equality := scan.predicates[slices.IndexFunc(scan.predicates, isCorrelated)].condition
+		if !equality.isCallOf("=") || findExpression(equality.arguments, key) < 0 {
+			continue
+		}
+		newKey := b.newSlot(key.name, key.resultType) // The statement may use the subquery twice.
+		inner.columns, inner.columnSlots = b.substituteExpressions(scan.columns, []*expression{key}, []*expression{newKey}), scan.listSlots().addReads(newKey)
+		inner.selectedColumns, inner.prefixPartCount = nil, 1
+		join := &joinNode{inputs: [2]node{newFilter(n, slices.Delete(conditions, index, index+1)), &inner}, isPreserved: [2]bool{isNegated, false}}
+		join.conditions = b.substituteExpressions([]*expression{equality}, slices.Concat(exists.subquery.parameters, []*expression{key}), slices.Concat(exists.arguments, []*expression{newKey}))
+		if isNegated {
+			return join.pushConditions(b, []*expression{b.newCondition(isNullOperation, newKey)})
+		}
+		return join.pushConditions(b, nil)
+	}
 	return newFilter(n, conditions)
 }
 

@@ -78,6 +78,13 @@ func (n *aggregateNode) findRunKeys() {
 			if input = step.inputs[probeSide]; step.classScan != nil {
 				return
 			}
+			// The rows of one build row are adjacent. Those without a match end each batch, and would repeat NULL in the scan's keys.
+			if step.isBatched && findExpression(n.keys, step.keys[buildSide][0]) >= 0 {
+				n.runKeyIndexes = []int{findExpression(n.keys, step.keys[buildSide][0])}
+			}
+			if n.runKeyIndexes != nil || step.isBatched && step.isPreserved[buildSide] {
+				return
+			}
 		case *scanNode:
 			fixed, isAscending := step.listFixedColumns(), !step.isReverse
 			for partIndex, part := range step.schema.KeyParts {

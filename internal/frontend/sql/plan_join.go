@@ -25,7 +25,13 @@ type joinNode struct {
 	carriedSlots [2][]int
 	// classScan, if set, is the probe side, and computes partial groups; see emitByClass.
 	classScan *scanNode
+	// isBatched says that both sides are scans, and that the first key is the build side's row key and a range of the
+	// probe side. The build rows are then joined in batches, each of which reads its own part of the probe side.
+	isBatched bool
 }
+
+// batchMemoryDivisor gives a batch its share of the statement's memory. A smaller one would span too few regions to read them at once. Tests raise it.
+var batchMemoryDivisor int64 = 8
 
 // A buildRow has the keys and then the carried slots. Rows with equal keys form a list.
 type buildRow struct {
@@ -41,15 +47,25 @@ func (n *joinNode) emitRows(x *execution, emit func() bool) bool {
 	firstIndexes := map[string]int{}
 	var key []byte
 	var hasNull bool
-	n.inputs[buildSide].emitRows(x, func() bool {
+	return n.inputs[buildSide].emitRows(x, func() bool {
 		row := buildRow{values: memory.addRow(x.saveRow(n.keys[buildSide], n.carriedSlots[buildSide]))}
 		if key, hasNull = x.appendKey(key[:0], n.keys[buildSide]); !hasNull {
 			row.nextIndex, firstIndexes[string(key)] = firstIndexes[string(key)], len(rows)
 			memory.addBytes(rowOverheadBytes + len(key))
 		}
-		rows = append(doubleIfFull(rows, 1), row)
-		return true
-	})
+		if rows = append(doubleIfFull(rows, 1), row); !n.isBatched || int64(memory.byteCount) < x.memory.options.StatementMemoryBytes/batchMemoryDivisor {
+			return true
+		}
+		isComplete := n.emitMatches(x, rows, firstIndexes, &memory, emit)
+		rows = rows[:1]
+		clear(firstIndexes)
+		memory.releaseAll()
+		return isComplete
+	}) && n.emitMatches(x, rows, firstIndexes, &memory, emit)
+}
+
+func (n *joinNode) emitMatches(x *execution, rows []buildRow, firstIndexes map[string]int, memory *memoryAccount, emit func() bool) bool {
+	var key []byte
 	if n.classScan != nil {
 		if classes := n.partitionByClass(rows[1:]); classes != nil {
 			return n.emitByClass(x, classes, emit)

@@ -126,8 +126,11 @@ func (n *scanNode) suppliesAllSlots(e *expression) bool {
 	return len(reads.intersectSet(n.columnSlots)) == len(reads)
 }
 
-func (n *scanNode) pushConditions(_ *builder, conditions []*expression) node {
+func (n *scanNode) pushConditions(b *builder, conditions []*expression) node {
 	termBudget := aggregate.MaxTermCount - schema.MaxColumnCount
+	for _, predicate := range n.predicates {
+		termBudget -= predicate.termCount
+	}
 	_, kept := partitionConditions(conditions, func(condition *expression) bool {
 		predicate := n.compilePredicate(condition, termBudget)
 		if predicate != nil {
@@ -135,7 +138,7 @@ func (n *scanNode) pushConditions(_ *builder, conditions []*expression) node {
 		}
 		return predicate != nil
 	})
-	return newFilter(n, kept)
+	return n.joinSubquery(b, kept)
 }
 
 func (n *scanNode) selectSlots(needed slotSet) {
