@@ -33,6 +33,11 @@ func (t *Table) newPlanRead(plan *aggregate.Plan, selection Selection) (*partiti
 	} else if plan.Limit <= maxShortSelectRows && plan.Filter == nil && plan.Skip.PartCount == 0 {
 		read.firstPageRows = plan.Limit
 	}
+	// The rows of one meter are mostly in one region, whose goroutine would cost a tenth of their time.
+	if prefix, isFound := plan.Schema.CutPrefix(plan.Ranges[0].Start, 1); isFound && len(prefix) > 0 && len(plan.Schema.KeyParts) > 1 {
+		end := plan.Ranges[len(plan.Ranges)-1].End
+		read.isSequential = read.isSequential || bytes.HasPrefix(end, prefix) || bytes.Equal(end, row.AppendPrefixEnd(nil, prefix))
+	}
 	return read, err
 }
 

@@ -19,10 +19,10 @@ import (
 
 func openSystem(name string) system {
 	switch name {
-	case "regiondb":
+	case "daily":
 		return openPort("", "readings")
-	case "live":
-		return openPort("", "readings_live")
+	case "compacted", "live":
+		return openPort("", "readings_"+name)
 	case "postgres":
 		directory, err := os.Getwd()
 		exitOnError(err)
@@ -32,7 +32,7 @@ func openSystem(name string) system {
 	case "native":
 		return openNative()
 	}
-	log.Fatalf("system is %q, expected regiondb, live, native, postgres or duckdb", name)
+	log.Fatalf("system is %q, expected daily, compacted, live, native, postgres or duckdb", name)
 	return nil
 }
 

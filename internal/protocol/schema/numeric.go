@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -162,21 +163,21 @@ func (v Value) trimScale() Value {
 	return v
 }
 
-// formatNumeric returns decimal text without an exponent. It keeps trailing zeros.
-func (v Value) formatNumeric() string {
-	digits, scale := strconv.FormatInt(v.small, 10), int(v.scale)
+// AppendDecimal appends a numeric or a bigint as text without an exponent. It keeps trailing zeros.
+func (v Value) AppendDecimal(buffer []byte) []byte {
+	start, scale := len(buffer)+int(uint64(v.small)>>63), int(v.scale)
 	if v.isLarge() {
-		digits = v.GetLargeCoefficient(scale).String()
+		buffer = v.GetLargeCoefficient(scale).Append(buffer, 10)
+	} else {
+		buffer = strconv.AppendInt(buffer, v.small, 10)
 	}
 	if scale == 0 {
-		return digits
+		return buffer
 	}
-	digits, isNegative := strings.CutPrefix(digits, "-")
-	digits = strings.Repeat("0", max(scale+1-len(digits), 0)) + digits
-	if digits = digits[:len(digits)-scale] + "." + digits[len(digits)-scale:]; isNegative {
-		return "-" + digits
+	for len(buffer)-start <= scale {
+		buffer = slices.Insert(buffer, start, '0')
 	}
-	return digits
+	return slices.Insert(buffer, len(buffer)-scale, '.')
 }
 
 // AppendNumeric appends what ReadNumeric reads. A bigint or NULL counts as a numeric.

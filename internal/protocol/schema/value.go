@@ -104,7 +104,7 @@ func Compare(a, b Value) int {
 func (v Value) String() string {
 	switch v.Type {
 	case TypeBigint, TypeNumeric:
-		return v.formatNumeric()
+		return string(v.AppendDecimal(make([]byte, 0, 32)))
 	case TypeDouble:
 		if number := v.GetDouble(); math.IsInf(number, 0) {
 			return strings.TrimPrefix(strconv.FormatFloat(number, 'g', -1, 64), "+") + "inity"
