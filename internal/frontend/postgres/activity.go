@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -87,57 +86,31 @@ func (c *connection) mayControl(other *connection) bool {
 	return access.Authorize(c.identity, pb.Right_RIGHT_ADMIN, nil) == nil || c.identity.Name == other.identity.Name && c.identity.Role == other.identity.Role
 }
 
-var activityRelation = &sql.VirtualRelation{
-	Columns: []sql.Column{
-		{Name: "datname", Type: value.Name}, {Name: "pid", Type: value.Int4}, {Name: "usename", Type: value.Name},
-		{Name: "application_name", Type: value.Text}, {Name: "client_addr", Type: value.Text}, {Name: "backend_start", Type: value.Timestamptz},
-		{Name: "query_start", Type: value.Timestamptz}, {Name: "state_change", Type: value.Timestamptz},
-		{Name: "state", Type: value.Text}, {Name: "query", Type: value.Text},
-	},
-	ListRows: func(evaluation *value.Context) (rows [][]value.Value) {
-		c := evaluation.Extension.(*connection)
-		for _, other := range c.server.listSessions() {
-			if !c.mayControl(other) {
-				continue
-			}
-			current, state := other.getActivity(), "active"
-			if current.cancel == nil {
-				state = "idle" + map[byte]string{'T': " in transaction", 'E': " in transaction (aborted)"}[current.transactionStatus]
-			}
-			host, _, _ := net.SplitHostPort(other.socket.RemoteAddr().String())
-			rows = append(rows, []value.Value{
-				value.NewText(other.DatabaseName), value.NewInteger(int64(other.processID)), value.NewText(other.UserName),
-				value.NewText(current.applicationName), value.NewText(host), convertTime(other.startTime),
-				convertTime(current.queryStart), convertTime(current.changeTime), value.NewText(state), value.NewText(current.query),
+func listActivities(evaluation *value.Context, emit func(catalog.Row)) {
+	c := getConnection(evaluation)
+	for _, other := range c.server.listSessions() {
+		current, state := other.getActivity(), "active"
+		if current.cancel == nil {
+			state = "idle" + map[byte]string{'T': " in transaction", 'E': " in transaction (aborted)"}[current.transactionStatus]
+		}
+		if host, _, _ := net.SplitHostPort(other.socket.RemoteAddr().String()); c.mayControl(other) {
+			emit(catalog.Row{
+				"datname": other.DatabaseName, "pid": other.processID, "usename": other.UserName, "application_name": current.applicationName, "client_addr": host,
+				"backend_start": other.startTime, "query_start": current.queryStart, "state_change": current.changeTime, "state": state, "query": current.query,
 			})
 		}
-		return rows
-	},
-}
-
-func convertTime(instant time.Time) value.Value {
-	if instant.IsZero() {
-		return value.Null
 	}
-	return value.NewInteger(instant.UnixMicro())
-}
-
-func findRelation(schemaName, name string) *sql.VirtualRelation {
-	if name == "pg_stat_activity" && (schemaName == "" || schemaName == "pg_catalog") {
-		return activityRelation
-	}
-	return catalog.FindRelation(schemaName, name)
 }
 
 func getConnection(evaluation *value.Context) *connection {
 	c, isConnection := evaluation.Extension.(*connection)
-	if !isConnection {
-		panic(value.Unsupportedf("this function outside a gateway's PostgreSQL port"))
-	}
+	value.RefuseIf(!isConnection, "this function outside a gateway's PostgreSQL port")
 	return c
 }
 
 func init() {
+	catalog.DefineRelation("pg_stat_activity",
+		"name: datname; int4: pid; name: usename; text: application_name client_addr; timestamptz: backend_start query_start state_change; text: state query", listActivities)
 	function.Define("pg_backend_pid", value.Int4, func(evaluation *value.Context, _ []value.Value) value.Value {
 		return value.NewInteger(int64(getConnection(evaluation).processID))
 	})

@@ -47,7 +47,7 @@ func appendField(c *value.Context, buffer []byte, t *value.Type, v value.Value, 
 }
 
 func isBytes(t *value.Type) bool {
-	return t == value.Bytea || t.Category == value.StringCategory || t.Name == "char"
+	return t == value.Bytea || t.Category == value.StringCategory || t.Name == "char" || t.Name == "void"
 }
 
 func appendBinary(c *value.Context, buffer []byte, t *value.Type, v value.Value) []byte {
@@ -59,6 +59,8 @@ func appendBinary(c *value.Context, buffer []byte, t *value.Type, v value.Value)
 	case t == value.IntervalType:
 		interval := v.GetInterval()
 		return appendIntegers(appendIntegers(buffer, 8, interval.Microseconds), 4, interval.Days, interval.Months)
+	case t == value.Float4:
+		return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(v.GetFloat())))
 	case t == value.Date:
 		return appendIntegers(buffer, 4, v.GetInteger()-epochDays)
 	case t == value.Timestamp || t == value.Timestamptz:
@@ -139,6 +141,8 @@ func (r *binaryReader) readValue(c *value.Context) value.Value {
 		return t.Parse(c, r.readNumeric())
 	case t == value.Float8:
 		return value.NewFloat(math.Float64frombits(uint64(r.readInteger(8))))
+	case t == value.Float4:
+		return value.NewFloat(float64(math.Float32frombits(uint32(r.readInteger(4)))))
 	case t == value.Boolean:
 		return value.NewBoolean(r.readInteger(1) != 0)
 	case t == value.IntervalType:

@@ -177,7 +177,7 @@ func (c *connection) applyStartupMessage(startup *pgproto3.StartupMessage) {
 	c.DatabaseName = value.Name.Parse(nil, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])).GetText()
 	c.ListTables = func(ctx context.Context) ([]client.TableInfo, error) { return c.getDatabase().client.ListTables(ctx) }
 	c.session = sql.NewSession(sql.SessionOptions{
-		Database: c, FindRelation: findRelation, Extension: c, EndScope: c.endScope,
+		Database: c, FindRelation: catalog.FindRelation, Extension: c, EndScope: c.endScope,
 		StatementMemoryBytes: c.server.config.MemoryBytes / 2, ReserveMemory: func(byteCount int64) { c.reserveMemory(byteCount) },
 	})
 	for option := range strings.FieldsSeq(startup.Parameters["options"]) {

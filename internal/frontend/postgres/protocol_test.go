@@ -114,6 +114,8 @@ func TestMessagesEqualPostgres(t *testing.T) {
 
 		query("COPY " + copied + " TO STDOUT"), query("COPY " + copied + " TO STDOUT WITH CSV HEADER"), execute("COPY " + copied + " TO STDOUT (FORMAT csv, DELIMITER ';', HEADER false)"),
 		query("COPY " + copied + " TO STDOUT (DELIMITER '|', HEADER)"), query(`COPY (SELECT '\.') TO STDOUT CSV`), query("COPY (SELECT 1 / i FROM generate_series(-1, 0) i) TO STDOUT"),
+		query("COPY (SELECT 1, NULL) TO STDOUT CSV HEADER; COPY (SELECT 1, NULL ORDER BY 1) TO STDOUT; COPY (SELECT 1, NULL) TO STDOUT"),
+		query("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL"),
 
 		query("SET statement_timeout = 20"), query("SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b"),
 	} {
@@ -126,7 +128,7 @@ func TestBinaryFormsEqualPostgres(t *testing.T) {
 	_, connection := startWithoutCluster(t)
 	for typeName, texts := range map[string][]string{
 		"bool": {"t", "f"}, "int2": {"-32768", "7"}, "int4": {"-1", "2147483647"}, "int8": {"-9223372036854775808", "5"},
-		"float8": {"-0", "1e300", "-Infinity"}, "text": {"", "Zähler"}, "varchar": {"a"}, "name": {"n"}, "bytea": {`\x`, `\x00ff`},
+		"float4": {"0.1", "1e6", "123456.7", "-3.4e38", "1e-45", "Infinity"}, "float8": {"-0", "1e300", "-Infinity"}, "text": {"", "Zähler"}, "varchar": {"a"}, "name": {"n"}, "bytea": {`\x`, `\x00ff`},
 		"numeric": {"0", "0.000", "-1.5", "10000", "9999.99990", "0.00001", "-0.000000001230", "100000000.00000001", "123456789012345678901234567890.1", "1e20"},
 		"date":    {"1999-12-31", "2027-03-01"}, "time": {"00:00", "23:59:59.5"}, "timestamp": {"0001-01-01", "2027-01-01 10:00:00.000001"},
 		"timestamptz": {"1969-12-31 23:00+02"}, "interval": {"-1 mon 2 days -03:04:05.6"},

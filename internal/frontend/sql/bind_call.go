@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
@@ -148,6 +149,9 @@ func (b *binder) bindWindowCall(s *scope, call *aggregateCall, definition *ast.W
 	s.allowsWindows = true
 	options := definition.FrameOptions
 	refuseIf(options&(ast.FRAMEOPTION_GROUPS|ast.FRAMEOPTION_EXCLUDE_CURRENT_ROW|ast.FRAMEOPTION_EXCLUDE_GROUP|ast.FRAMEOPTION_EXCLUDE_TIES) != 0, "a frame with GROUPS or EXCLUDE")
+	if len(order.expressions) == 1 && order.expressions[0].resultType == value.Date && options&ast.FRAMEOPTION_RANGE != 0 && cmp.Or(definition.StartOffset, definition.EndOffset) != nil {
+		order.expressions[0] = b.castTo(order.expressions[0], value.Timestamp)
+	}
 	bound := &windowCall{aggregateCall: call, countsRows: options&ast.FRAMEOPTION_ROWS != 0}
 	for index, offset := range []ast.Node{definition.StartOffset, definition.EndOffset} {
 		edge := &bound.edges[index]

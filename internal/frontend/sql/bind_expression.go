@@ -69,7 +69,7 @@ func getExpandedName(tree ast.Node, operands []*expression) string {
 	case *ast.CaseExpr:
 		return fmt.Sprint("case ", tree.Arg == nil)
 	case *ast.A_Expr:
-		if tree.Kind != ast.AEXPR_OP || len(operands) == 2 && function.AreDifferentIntegers(operands[0].resultType, operands[1].resultType) {
+		if tree.Kind != ast.AEXPR_OP || len(operands) > 2 || len(operands) == 2 && function.AreDifferentIntegers(operands[0].resultType, operands[1].resultType) {
 			return fmt.Sprint(tree.Kind, getSystemName(tree.Name))
 		}
 	}

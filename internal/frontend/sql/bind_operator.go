@@ -58,6 +58,14 @@ func (b *binder) bindOperator(s *scope, tree *ast.A_Expr) *expression {
 	if tree.Lexpr == nil {
 		return b.resolveCall(name, b.bindExpression(s, tree.Rexpr))
 	}
+	if row, isRow := removeParentheses(tree.Lexpr).(*ast.RowExpr); isRow && (tree.Kind == ast.AEXPR_OP || tree.Kind == ast.AEXPR_IN) {
+		fields := b.bindExpressions(s, getItems(row.Args))
+		if tree.Kind == ast.AEXPR_OP {
+			return b.compareRows(s, name, fields, tree.Rexpr)
+		}
+		equalities := mapSlice(tree.Rexpr.(*ast.NodeList).Items, func(other ast.Node) *expression { return b.compareRows(s, "=", fields, other) })
+		return b.negateIf(name == "<>", b.newCondition(orOperation, equalities...))
+	}
 	left := b.bindExpression(s, tree.Lexpr)
 	switch tree.Kind {
 	case ast.AEXPR_OP, ast.AEXPR_LIKE, ast.AEXPR_ILIKE:
@@ -82,7 +90,7 @@ func (b *binder) bindOperator(s *scope, tree *ast.A_Expr) *expression {
 		equality := b.resolveCall("=", left, right)
 		// PostgreSQL compares two integer types, or two datetime types, without a cast of the result.
 		result := equality.arguments[0]
-		if result.resultType != value.Numeric && result.resultType != value.Float8 && left.resultType != value.Unknown && left.resultType != value.Varchar {
+		if (result.resultType != value.Numeric && result.resultType != value.Float8 || left.resultType == value.Float4) && left.resultType != value.Unknown && left.resultType != value.Varchar {
 			result = left
 		}
 		return b.newOperation(caseOperation, result.resultType, equality, newLiteral(result.resultType, value.Null), result)
@@ -91,6 +99,26 @@ func (b *binder) bindOperator(s *scope, tree *ast.A_Expr) *expression {
 		return b.negateIf(tree.Kind == ast.AEXPR_NOT_BETWEEN, b.newCondition(andOperation, b.resolveCall(">=", left, bounds[0]), b.resolveCall("<=", left, bounds[1])))
 	}
 	panic(value.Unsupportedf("SIMILAR TO or BETWEEN SYMMETRIC"))
+}
+
+// compareRows expands (a, b) > (x, y) to a >= x AND (a > x OR b > y), whose first part can become a key range.
+func (b *binder) compareRows(s *scope, operator string, left []*expression, tree ast.Node) *expression {
+	row, isRow := removeParentheses(tree).(*ast.RowExpr)
+	refuseIf(!isRow || !function.IsComparison(operator) || len(left) == 0 || len(left) != len(getItems(row.Args)), "this operation on a row")
+	right, last := b.bindExpressions(s, row.Args.Items), len(left)-1
+	result := b.resolveCall(operator, left[last], right[last])
+	for index := last - 1; index >= 0; index-- {
+		compareFields := func(operator string) *expression { return b.resolveCall(operator, left[index], right[index]) }
+		switch operator {
+		case "=":
+			result = b.newCondition(andOperation, compareFields("="), result)
+		case "<>":
+			result = b.newCondition(orOperation, compareFields("<>"), result)
+		default:
+			result = b.newCondition(andOperation, compareFields(operator[:1]+"="), b.newCondition(orOperation, compareFields(operator[:1]), result))
+		}
+	}
+	return result
 }
 
 func (b *binder) bindInList(operand *expression, elements []*expression) *expression {

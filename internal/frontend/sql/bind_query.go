@@ -35,7 +35,7 @@ func (b *binder) bindUntypedQuery(s *scope, statement ast.Node) (query relation)
 	defer b.enterLevel()()
 	tree, isSelect := statement.(*ast.SelectStmt)
 	if !isSelect {
-		panic(newWriteError())
+		panic(value.Errorf(value.FeatureNotSupported, "this statement is not supported: SQL is read-only, with SELECT, EXPLAIN, SET, SHOW, COPY TO, cursors and transactions"))
 	}
 	refuseIf(tree.IntoClause != nil || len(getItems(tree.LockingClause)) > 0, "SELECT with INTO or FOR UPDATE")
 	refuseIf(tree.LimitOption == ast.LIMIT_OPTION_WITH_TIES, "FETCH WITH TIES")
@@ -92,7 +92,7 @@ func (b *binder) bindValues(s *scope, lists []ast.Node) (query relation) {
 }
 
 func (b *binder) bindSetOperation(s *scope, tree *ast.SelectStmt) (query relation) {
-	refuseIf(tree.Op != ast.SETOP_UNION, "INTERSECT or EXCEPT")
+	refuseIf(tree.Op != ast.SETOP_UNION && tree.All, "INTERSECT ALL or EXCEPT ALL")
 	left, right := b.bindUntypedQuery(s, tree.Larg), b.bindUntypedQuery(s, tree.Rarg)
 	if len(left.columns) != len(right.columns) {
 		panic(value.Errorf(value.SyntaxError, "each UNION query must have the same number of columns"))
@@ -105,10 +105,24 @@ func (b *binder) bindSetOperation(s *scope, tree *ast.SelectStmt) (query relatio
 			branch.sources, branch.outputs = append(branch.sources, pair[side]), append(branch.outputs, query.columns[index].expression)
 		}
 	}
-	query.plan = &unionNode{inputs: [2]node{branches[0], branches[1]}, outputs: query.getExpressions()}
-	if !tree.All {
+	union := &unionNode{inputs: [2]node{branches[0], branches[1]}, outputs: query.getExpressions()}
+	if query.plan = union; !tree.All {
 		b.removeDuplicates(&query, nil)
 	}
+	if tree.Op == ast.SETOP_UNION {
+		return query
+	}
+	// A group of INTERSECT needs a row of each side, and one of EXCEPT none of the right side.
+	isRight, group := b.newSlot("is right side", value.Boolean), query.plan.(*aggregateNode)
+	union.outputs = append(union.outputs, isRight)
+	var conditions []*expression
+	for side, branch := range branches {
+		branch.sources, branch.outputs = append(branch.sources, newLiteral(value.Boolean, value.NewBoolean(side == 1))), append(branch.outputs, isRight)
+		call := b.resolveFunction([]string{"bool_and", "bool_or"}[side], []*expression{isRight})
+		group.calls = append(group.calls, &aggregateCall{function: call.function, arguments: call.arguments, result: b.newSlot(call.function.Name+"(is right side)", value.Boolean)})
+		conditions = append(conditions, b.negateIf(side == 0 || tree.Op == ast.SETOP_EXCEPT, group.calls[side].result))
+	}
+	query.plan = newFilter(group, conditions)
 	return query
 }
 
@@ -259,6 +273,8 @@ func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpre
 		s.calls.allowedSetCall = removeParentheses(target.Val)
 		if field, isField := s.calls.allowedSetCall.(*ast.A_Indirection); isField {
 			s.calls.allowedSetCall = removeParentheses(field.Arg)
+		} else if cast, isCast := s.calls.allowedSetCall.(*ast.TypeCast); isCast {
+			s.calls.allowedSetCall = removeParentheses(cast.Arg)
 		}
 		bound := b.bindExpression(s, target.Val)
 		b.addLiterals(bound)

@@ -40,8 +40,7 @@ func Parse(text string) (statements []ParsedStatement, err error) {
 			panic(recovered)
 		}
 	}()
-	checkTokens(text)
-	trees, err := parser.ParseSQL(text)
+	trees, err := parser.ParseSQL(checkTokens(text))
 	if err != nil {
 		return nil, value.Errorf(value.SyntaxError, "%.300s", err)
 	}
@@ -78,13 +77,15 @@ type nesting struct {
 
 // checkTokens limits the nesting before the parser runs, and refuses the forms for which
 // the parser builds a tree with another meaning; see journal/sql-engine.md.
-func checkTokens(text string) {
+// It returns text with WITH after each TO STDOUT, because the parser otherwise takes an option from an earlier parse.
+func checkTokens(text string) string {
 	if len(continuationPattern.FindAllStringIndex(text, maxDepth)) == maxDepth {
 		panic(value.Errorf(value.StatementTooComplex, "string literals continue on %d or more lines", maxDepth))
 	}
 	lexer := parser.NewLexer(text)
 	nestings := []nesting{{}}
 	var closed nesting
+	var optionOffsets []int
 	var copiesWindow, hasWindowClause, hasNamedFrame bool
 	pendingCount, tokenCount, joinCount := 0, 0, 0
 	for previous, token := int(';'), lexer.NextToken(); token != nil && token.Type != parser.EOF && !lexer.HasErrors(); previous, token = token.Type, lexer.NextToken() {
@@ -98,9 +99,7 @@ func checkTokens(text string) {
 		pendingCount, tokenCount = pendingCount+1, tokenCount+1
 		switch token.Type {
 		case '(', '[', parser.CASE:
-			if previous == parser.FLOAT_P {
-				panic(value.Unsupportedf("float(precision)"))
-			}
+			refuseIf(previous == parser.FLOAT_P, "float(precision)")
 			nestings = append(nestings, nesting{previousToken: previous, pendingCount: pendingCount, tokenCount: tokenCount})
 		case ')', ']', parser.END_P:
 			copiesWindow = copiesWindow || current.previousToken == parser.OVER && tokenCount == current.tokenCount+2
@@ -122,15 +121,20 @@ func checkTokens(text string) {
 			current.isInBetween = false
 		case parser.WINDOW, parser.ROWS, parser.RANGE:
 			hasNamedFrame, hasWindowClause = hasNamedFrame || hasWindowClause && current.previousToken == parser.AS, hasWindowClause || token.Type == parser.WINDOW
+		case parser.STDOUT, parser.STDIN:
+			if previous == parser.TO {
+				optionOffsets = append(optionOffsets, token.Position+len(token.Text))
+			}
 		case parser.JOIN:
 			joinCount++
 		case parser.FOR:
 			current.hasFor = true
 		case parser.FROM:
-			if current.hasFor && current.previousToken == parser.SUBSTRING {
-				panic(value.Unsupportedf("substring with FOR before FROM"))
-			}
+			refuseIf(current.hasFor && current.previousToken == parser.SUBSTRING, "substring with FOR before FROM")
 		case parser.WITH:
+			if previous == parser.STDOUT && optionOffsets != nil {
+				optionOffsets = optionOffsets[:len(optionOffsets)-1]
+			}
 			if previous == '(' && slices.ContainsFunc(nestings, func(n nesting) bool { return n.previousToken == ')' && n.firstToken == parser.WITH }) {
 				panic(value.Unsupportedf("WITH directly inside another WITH's parenthesized query"))
 			}
@@ -145,6 +149,11 @@ func checkTokens(text string) {
 		}
 	}
 	refuseIf(copiesWindow && hasNamedFrame, "OVER (name) with a WINDOW that has a frame")
+	refuseIf(len(optionOffsets) > 100, "this number of COPY statements")
+	for _, offset := range slices.Backward(optionOffsets) {
+		text = text[:offset] + " WITH " + text[offset:]
+	}
+	return text
 }
 
 // getItems accepts a nil list.
@@ -158,9 +167,7 @@ func getItems(list *ast.NodeList) []ast.Node {
 func getNames(list *ast.NodeList) []string {
 	return mapSlice(getItems(list), func(item ast.Node) string {
 		name, isName := item.(*ast.String)
-		if !isName {
-			panic(value.Unsupportedf("a subscript or * in this position"))
-		}
+		refuseIf(!isName, "a subscript or * in this position")
 		return name.SVal
 	})
 }

@@ -42,11 +42,9 @@ func (n *setNode) emitRows(x *execution, emit func() bool) bool {
 	})
 }
 
-func (n *setNode) listOutputs() slotSet {
-	return slotSet{}.addReads(mapSlice(n.calls, func(call *functionNode) *expression { return call.output })...)
+func (n *setNode) listSlots() slotSet {
+	return n.input.listSlots().addReads(mapSlice(n.calls, func(call *functionNode) *expression { return call.output })...)
 }
-
-func (n *setNode) listSlots() slotSet { return n.input.listSlots().addSet(n.listOutputs()) }
 
 func (n *setNode) pushConditions(b *builder, conditions []*expression) node {
 	n.input = n.input.pushConditions(b, nil)

@@ -60,8 +60,8 @@ type Session struct {
 	// savepoints starts with the state at the start of the transaction.
 	savepoints []savepoint
 	scopeID    int64
-	// transactionStart is zero until a statement needs it.
-	transactionStart      time.Time
+	// transactionStart is in Unix microseconds, and 0 until a statement needs it.
+	transactionStart      int64
 	isExplicit, hasFailed bool
 	// disablesPushdown has scans return all rows and columns. Tests compare the two modes.
 	disablesPushdown bool
@@ -106,10 +106,9 @@ func (s *Session) GetSetting(name string) (_ string, exists bool) { return s.cur
 
 // NewContext returns the context for converting parameters and results, with the session's current time zone.
 func (s *Session) NewContext(ctx context.Context) value.Context {
-	if s.transactionStart.IsZero() {
-		s.transactionStart = time.Now()
-	}
-	return value.Context{Context: ctx, Location: s.current.location, Now: s.transactionStart.UnixMicro(), Session: s, Extension: s.options.Extension}
+	now := time.Now().UnixMicro()
+	s.transactionStart = cmp.Or(s.transactionStart, now)
+	return value.Context{Context: ctx, Location: s.current.location, Now: s.transactionStart, StatementStart: now, Session: s, Extension: s.options.Extension}
 }
 
 // StartTimeout calls cancel after statement_timeout, unless stop is called first.
@@ -166,7 +165,7 @@ func (s *Session) endScope(savepointCount int, isCommitted bool) {
 
 func (s *Session) endTransaction(isCommitted bool) {
 	s.endScope(1, isCommitted)
-	s.current, s.savepoints, s.isExplicit, s.transactionStart = s.afterCommit, s.savepoints[:0], false, time.Time{}
+	s.current, s.savepoints, s.isExplicit, s.transactionStart = s.afterCommit, s.savepoints[:0], false, 0
 	s.addSavepoint("")
 }
 

@@ -37,7 +37,7 @@ func TestSettingsAndTransactionsEqualPostgres(t *testing.T) {
 		`BEGIN; SET TIME ZONE 'Asia/Tokyo'; ROLLBACK; START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY; SET TIME ZONE 'Asia/Tokyo'; SET LOCAL timezone = 'Asia/Dubai';`+
 		`SAVEPOINT a; SET TIME ZONE 5; SELECT 1 / 0; SELECT 1; RELEASE a; ROLLBACK TO a; RELEASE a; COMMIT; SET LOCAL timezone = 'UTC'; SAVEPOINT a;`+
 		`BEGIN; RESET timezone; ROLLBACK TO b; COMMIT; SET statement_timeout = 120000; SHOW statement_timeout; SET statement_timeout = '90s'; SHOW statement_timeout;`+
-		`SET application_name = 'a b'; SHOW application_name; SET datestyle = ISO, MDY; SHOW DATESTYLE; SHOW TRANSACTION ISOLATION LEVEL; RESET ALL; SET TIME ZONE 'Mars/Olympus'`, ";") {
+		`SET statement_timeout = '2min'; SHOW statement_timeout; SET search_path = "$user", public; SHOW search_path; SET application_name = 'a b'; SHOW application_name; SET datestyle = ISO, MDY; SHOW DATESTYLE; SHOW TRANSACTION ISOLATION LEVEL; RESET ALL; SET TIME ZONE 'Mars/Olympus'`, ";") {
 		for _, text := range []string{text, "SHOW TIME ZONE", "SELECT timestamptz '2026-07-01 00:00Z'"} {
 			expected, actual := queryPostgres(t, connection, text), runQuery(t.Context(), session, text)
 			require.Equal(t, fmt.Sprint(expected.errorCode, expected.columns, expected.rows), fmt.Sprint(actual.errorCode, actual.columns, actual.rows), text)

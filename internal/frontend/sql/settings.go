@@ -28,11 +28,13 @@ var knownSettings = func() map[string]setting {
 	known := map[string]setting{}
 	for _, s := range []setting{
 		{"TimeZone", "UTC", ".*", true},
-		{"statement_timeout", "0", `\d{1,7} ?(ms|s|min|h)?`, true},
+		{"statement_timeout", "0", `(?-i:0|[1-9]\d{0,8}(ms)?|[1-9]\d{0,5}s|[1-9]\d{0,3}min|[1-9]\d?h)`, true},
 		{"application_name", "", "[ -~]{0,63}", true},
 		{"extra_float_digits", "1", "[123]", true},
 		{"client_min_messages", "notice", "debug[1-5]|log|notice|warning|error", true},
-		{"search_path", `"$user", public`, `("?\$user"?, ?)?"?public"?`, true},
+		{"search_path", `"$user", public`, `(?-i:("?\$user"?, ?)?"?public"?)`, true},
+		{"lock_timeout", "0", "0", false},
+		{"idle_in_transaction_session_timeout", "0", "0", false},
 		{"DateStyle", "ISO, MDY", "iso(, ?mdy)?", false},
 		{"IntervalStyle", "postgres", "postgres", false},
 		{"bytea_output", "hex", "hex", false},
@@ -89,14 +91,13 @@ func (s settings) assignValue(name, text string) settings {
 	case "TimeZone":
 		s.location, text = parseSessionZone(text)
 	case "statement_timeout":
-		digits := strings.TrimRight(strings.ToLower(text), " msinh")
-		count, _ := strconv.Atoi(digits)
-		unit := map[string]time.Duration{"s": time.Second, "min": time.Minute, "h": time.Hour}[strings.ToLower(strings.TrimSpace(text[len(digits):]))]
-		s.timeout = time.Duration(min(count, 1<<21)) * max(unit, time.Millisecond)
-		if unit == 0 {
-			s.timeout = time.Duration(count) * time.Millisecond
+		if text[len(text)-1] <= '9' {
+			text += "ms"
 		}
+		s.timeout, _ = time.ParseDuration(strings.TrimSuffix(text, "in"))
 		text = formatTimeout(s.timeout)
+	case "search_path":
+		text = strings.NewReplacer(`"$user"`, `"$user"`, `$user`, `"$user"`).Replace(text)
 	}
 	if known.isVariable {
 		assigned := map[string]string{}

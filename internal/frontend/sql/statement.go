@@ -31,10 +31,6 @@ type boundQuery struct {
 	slotCount                     int
 }
 
-func newWriteError() *value.Error {
-	return value.Errorf(value.FeatureNotSupported, "this statement is not supported: SQL is read-only, with SELECT, EXPLAIN, SET, SHOW and transaction commands")
-}
-
 // Prepare checks a statement and plans it. parameterTypes may be short or have nil entries; the other types are inferred.
 func (s *Session) Prepare(ctx context.Context, parsed ParsedStatement, parameterTypes []*value.Type) (statement *Statement, err error) {
 	defer s.recordError(&err)

@@ -145,8 +145,8 @@ func (o *operand) enterDay(localSeconds int64) (day time.Time, isNew bool) {
 	return time.Unix(o.firstSeconds, 0).UTC(), true
 }
 
-// dayFields has the fields that are the same throughout a day.
-var dayFields = map[TimeUnit]func(day time.Time) int{
+// DayFields has the fields that are the same throughout a day.
+var DayFields = map[TimeUnit]func(day time.Time) int{
 	UnitDay:          time.Time.Day,
 	UnitWeek:         func(day time.Time) int { _, week := day.ISOWeek(); return week },
 	UnitMonth:        func(day time.Time) int { return int(day.Month()) },
@@ -169,7 +169,7 @@ func (o *operand) extractField(localSeconds int64) int64 {
 	case o.Unit == UnitMinute:
 		return (localSeconds - o.firstSeconds) / 60 % 60
 	case isNew:
-		o.result = int64(dayFields[o.Unit](day))
+		o.result = int64(DayFields[o.Unit](day))
 	}
 	return o.result
 }
@@ -191,31 +191,24 @@ func (o *operand) truncateTime(localSeconds, offset int64) int64 {
 	if !isNew {
 		return o.result
 	}
-	switch year, month, day := start.Date(); o.Unit {
-	case UnitWeek:
-		start = start.AddDate(0, 0, -int(start.Weekday()+6)%7)
-	case UnitMonth:
-		start = start.AddDate(0, 0, 1-day)
-	case UnitQuarter:
-		start = time.Date(year, month-(month-1)%3, 1, 0, 0, 0, 0, time.UTC)
-	case UnitYear:
-		start = time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
-	}
+	start, _ = TruncateDay(o.Unit, start)
 	if o.result = start.Unix(); !o.IsLocal {
-		o.result = convertLocalTime(o.result, o.location)
+		o.result -= timezone.FindLocalOffset(o.result, o.location)
 	}
 	return o.result
 }
 
-// convertLocalTime returns the Unix seconds of a local time. As in PostgreSQL, a repeated time has
-// the offset after the change, and a skipped time has that before it.
-func convertLocalTime(localSeconds int64, location *time.Location) int64 {
-	getOffset := func(seconds int64) int64 {
-		_, offset := time.Unix(seconds, 0).In(location).Zone()
-		return int64(offset)
+// TruncateDay returns the start of the day, week, month, quarter or year that contains midnight, which is in UTC.
+func TruncateDay(unit TimeUnit, midnight time.Time) (start time.Time, exists bool) {
+	switch year, month, day := midnight.Date(); unit {
+	case UnitWeek:
+		return midnight.AddDate(0, 0, -int(midnight.Weekday()+6)%7), true
+	case UnitMonth:
+		return midnight.AddDate(0, 0, 1-day), true
+	case UnitQuarter:
+		return time.Date(year, month-(month-1)%3, 1, 0, 0, 0, 0, time.UTC), true
+	case UnitYear:
+		return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC), true
 	}
-	if after := getOffset(localSeconds + secondsPerDay); getOffset(localSeconds-after) == after {
-		return localSeconds - after
-	}
-	return localSeconds - getOffset(localSeconds-secondsPerDay)
+	return midnight, unit == UnitDay
 }

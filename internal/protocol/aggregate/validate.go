@@ -89,7 +89,7 @@ func (v *validator) checkOperand(o *Operand) schema.Type {
 	case TimeBin:
 		v.require(o.Stride > 0 && o.Stride <= maxBinMicroseconds && o.Origin >= -maxBinMicroseconds && o.Origin <= maxBinMicroseconds, "a bin's stride or origin is out of range")
 	case TimeExtract:
-		v.require(o.Unit == UnitMinute || o.Unit == UnitHour || dayFields[o.Unit] != nil, "the extracted field is unknown")
+		v.require(o.Unit == UnitMinute || o.Unit == UnitHour || DayFields[o.Unit] != nil, "the extracted field is unknown")
 		return schema.TypeBigint
 	}
 	return columnType

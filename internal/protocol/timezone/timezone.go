@@ -39,3 +39,17 @@ func LoadLocation(name string) (*time.Location, error) {
 func FormatOffset(seconds int) string {
 	return "UTC" + time.Unix(0, 0).In(time.FixedZone("", seconds)).Format("-07:00")
 }
+
+// FindOffset returns the seconds by which location is ahead of UTC at a time.
+func FindOffset(unixSeconds int64, location *time.Location) int64 {
+	_, offset := time.Unix(unixSeconds, 0).In(location).Zone()
+	return int64(offset)
+}
+
+// FindLocalOffset is FindOffset for a local time. As in PostgreSQL, a repeated time has the offset after the change, and a skipped time that before it.
+func FindLocalOffset(localSeconds int64, location *time.Location) int64 {
+	if after := FindOffset(localSeconds+86400, location); FindOffset(localSeconds-after, location) == after {
+		return after
+	}
+	return FindOffset(localSeconds-86400, location)
+}

@@ -64,7 +64,11 @@ public final class JdbcClient {
       for (int meter = 0; meter < 8; meter++) {
         statement.setLong(1, meter);
         statement.setTimestamp(2, Timestamp.from(Instant.parse("2027-01-15T08:15:00Z")));
-        statement.setBigDecimal(3, new BigDecimal("0.1"));
+        if (meter == 1) {
+          statement.setFloat(3, 0.1f);
+        } else {
+          statement.setBigDecimal(3, new BigDecimal("0.1"));
+        }
         printRows("readings", statement.executeQuery());
       }
       connection.commit();

@@ -37,6 +37,7 @@ with engine.connect() as connection:
     print(connection.execute(query).all())
     print(pandas.read_sql(query, connection).to_csv())
     print(pandas.read_sql("SELECT * FROM readings ORDER BY 1, 2", connection).to_csv())
+    print(connection.execute(query.execution_options(stream_results=True)).all())
     print(pandas.read_sql_table("Meter-Sites", connection).dtypes)
 
 if driver == "psycopg":

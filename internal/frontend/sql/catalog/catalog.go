@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
@@ -53,9 +54,7 @@ func (c *Catalog) getCatalog() *Catalog { return c }
 
 func getCatalog(c *value.Context) *Catalog {
 	holder, hasCatalog := c.Extension.(interface{ getCatalog() *Catalog })
-	if !hasCatalog {
-		panic(value.Unsupportedf("the catalog in this session"))
-	}
+	value.RefuseIf(!hasCatalog, "the catalog in this session")
 	return holder.getCatalog()
 }
 
@@ -114,8 +113,8 @@ func (t table) listKeyNames() (names []string) {
 	return names
 }
 
-// A row has a string, an integer, a boolean or a value.Value by column name.
-type row map[string]any
+// A Row has a string, an integer, a boolean, a time.Time or a value.Value by column name.
+type Row map[string]any
 
 // relations has the qualified names as its keys.
 var relations = map[string]*sql.VirtualRelation{}
@@ -128,9 +127,9 @@ func FindRelation(schemaName, name string) *sql.VirtualRelation {
 	return relations[schemaName+"."+name]
 }
 
-// defineRelation takes groups such as "bool=f: a b", separated by semicolons: a type, the text of the value in
+// DefineRelation takes groups such as "bool=f: a b", separated by semicolons: a type, the text of the value in
 // a row that has none, which is otherwise NULL, and the columns. listRows is nil for an empty relation.
-func defineRelation(name, groups string, listRows func(c *value.Context, emit func(row))) {
+func DefineRelation(name, groups string, listRows func(c *value.Context, emit func(Row))) {
 	relation, defaults := &sql.VirtualRelation{}, []value.Value{}
 	for group := range strings.SplitSeq(groups, ";") {
 		declaration, names, _ := strings.Cut(strings.TrimSpace(group), ":")
@@ -146,7 +145,7 @@ func defineRelation(name, groups string, listRows func(c *value.Context, emit fu
 		if listRows == nil {
 			return nil
 		}
-		listRows(c, func(fields row) {
+		listRows(c, func(fields Row) {
 			values := slices.Clone(defaults)
 			for name, field := range fields {
 				values[slices.IndexFunc(relation.Columns, func(column sql.Column) bool { return column.Name == name })] = convertField(field)
@@ -169,6 +168,11 @@ func convertField(field any) value.Value {
 		return value.NewText(field)
 	case bool:
 		return value.NewBoolean(field)
+	case time.Time:
+		if field.IsZero() {
+			return value.Null
+		}
+		return value.NewInteger(field.UnixMicro())
 	case value.Value:
 		return field
 	}

@@ -36,6 +36,7 @@ func init() {
 func defineSessionFunctions() {
 	defineConstant("version", value.Text, "PostgreSQL 15.0 (regiondb)")
 	defineConstant("current_schema", value.Name, "public")
+	defineConstant("pg_advisory_unlock_all", voidType, "")
 	defineConstant("pg_is_in_recovery", value.Boolean, false)
 	defineFunction("current_user current_role session_user user", value.Name, func(c *value.Context, _ []value.Value) any { return getCatalog(c).UserName })
 	defineFunction("current_database current_catalog", value.Name, func(c *value.Context, _ []value.Value) any { return getCatalog(c).DatabaseName })

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -16,6 +17,7 @@ var (
 	charType = value.DefineType(1002, value.Type{Name: "char", SQLName: `"char"`, OID: 18, Size: 1, Category: value.StringCategory, Parse: parseChar, Append: value.Text.Append})
 	// jsonType has no values: tools compute it only for sequences and collations.
 	jsonType = value.DefineType(199, value.Type{Name: "json", SQLName: "json", OID: 114, Size: -1, Category: value.UserCategory, Parse: refuseInput("json"), Append: value.Text.Append})
+	voidType = &value.Type{Name: "void", SQLName: "void", OID: 2278, Size: 4, Category: value.UserCategory, Parse: refuseInput("void"), Append: value.Text.Append}
 	// vectorType is an array whose first subscript is 0.
 	vectorType = value.DefineType(1006, value.Type{
 		Name: "int2vector", SQLName: "int2vector", OID: 22, Size: -1, Category: value.ArrayCategory, Element: value.Int2, Parse: refuseInput("int2vector"),
@@ -57,9 +59,7 @@ func refuseInput(typeName string) func(*value.Context, string) value.Value {
 }
 
 func parseChar(c *value.Context, text string) value.Value {
-	if len(text) > 1 {
-		panic(value.Unsupportedf(`a "char" of more than one byte`))
-	}
+	value.RefuseIf(len(text) > 1, `a "char" of more than one byte`)
 	return value.Text.Parse(c, text)
 }
 
@@ -78,7 +78,7 @@ func convertToOID(_ *value.Context, a []value.Value) value.Value {
 type nameLister func(c *value.Context, emit func(oid int64, names ...string))
 
 func listRelationNames(c *value.Context, emit func(int64, ...string)) {
-	for name, oid := range map[string]int64{"pg_type": 1247, "pg_attribute": 1249, "pg_proc": 1255, "pg_class": 1259, "pg_constraint": 2606, "pg_namespace": 2615} {
+	for name, oid := range map[string]int64{"pg_type": 1247, "pg_attribute": 1249, "pg_proc": 1255, "pg_class": 1259, "pg_constraint": 2606, "pg_namespace": 2615, "pg_extension": 3079} {
 		emit(oid, name, "pg_catalog."+name)
 	}
 	for _, t := range loadTables(c) {
@@ -90,7 +90,7 @@ func listRelationNames(c *value.Context, emit func(int64, ...string)) {
 
 func listTypeNames(_ *value.Context, emit func(int64, ...string)) {
 	for _, t := range value.Types {
-		emit(int64(t.OID), t.SQLName, t.Name, "pg_catalog."+t.Name)
+		emit(int64(t.OID), t.SQLName, t.Name, "pg_catalog."+t.Name, cmp.Or(map[string]string{"int4": "int", "numeric": "decimal", "float8": "float"}[t.Name], t.Name))
 	}
 }
 
@@ -120,7 +120,7 @@ func defineAlias(name string, oid, arrayOID uint32, undefinedCode string, list n
 			return found
 		},
 		Append: func(c *value.Context, buffer []byte, v value.Value) []byte {
-			text := strconv.FormatInt(v.GetInteger(), 10)
+			text := cmp.Or(strings.TrimPrefix(strconv.FormatInt(v.GetInteger(), 10), "0"), "-")
 			list(c, func(oid int64, names ...string) {
 				if oid == v.GetInteger() {
 					text = names[0]
@@ -132,7 +132,11 @@ func defineAlias(name string, oid, arrayOID uint32, undefinedCode string, list n
 	function.DefineCast(alias, oidType, true, function.ReturnArgument)
 	function.DefineCast(oidType, alias, true, function.ReturnArgument)
 	defineIntegerCasts(alias)
-	function.Define("to_"+name, alias, func(c *value.Context, a []value.Value) value.Value { return list.findOID(c, a[0].GetText()) }, value.Text)
+	function.Define("to_"+name, alias, func(c *value.Context, a []value.Value) value.Value {
+		found := list.findOID(c, a[0].GetText())
+		value.RefuseIf(found.IsNull() && (name == "regproc" || name == "regclass" && FindRelation("", a[0].GetText()) != nil), "to_"+name+" of this system object")
+		return found
+	}, value.Text)
 	return alias
 }
 

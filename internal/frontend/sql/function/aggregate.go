@@ -63,7 +63,7 @@ func init() {
 	}
 	defineAggregate("count", value.Int8, count, AnyElement)
 	for _, operand := range []*value.Type{
-		value.Text, value.Int2, value.Int4, value.Int8, value.Numeric, value.Float8, value.Date, value.Time, value.Timestamp, value.Timestamptz, value.IntervalType,
+		value.Text, value.Int2, value.Int4, value.Int8, value.Numeric, value.Float4, value.Float8, value.Date, value.Time, value.Timestamp, value.Timestamptz, value.IntervalType,
 	} {
 		DefineExtremes(operand)
 	}

@@ -59,9 +59,7 @@ func init() {
 	texts := value.Text.Array
 	Register(Function{Name: "string_to_array", Parameters: []*value.Type{value.Text, value.Text}, Result: texts, AcceptsNulls: true, Call: splitText})
 	Define("array_to_string", value.Text, func(_ *value.Context, a []value.Value) value.Value {
-		elements := slices.DeleteFunc(slices.Clone(a[0].GetElements()), value.Value.IsNull)
-		checkTextBytes(int64(value.CountBytes(elements...) + len(elements)*len(a[1].GetText())))
-		return value.NewText(strings.Join(mapSlice(elements, value.Value.GetText), a[1].GetText()))
+		return value.NewText(joinTexts(a[0].GetElements(), a[1].GetText()))
 	}, texts, value.Text)
 	Register(Function{Name: "||", Parameters: []*value.Type{texts, texts}, Result: texts, AcceptsNulls: true, Call: func(_ *value.Context, a []value.Value) value.Value {
 		if a[0].IsNull() {

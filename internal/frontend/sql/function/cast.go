@@ -140,6 +140,17 @@ func init() {
 	DefineCast(value.Float8, value.Numeric, false, func(c *value.Context, a []value.Value) value.Value {
 		return value.Numeric.Parse(c, strconv.FormatFloat(a[0].GetFloat(), 'g', 15, 64))
 	})
+	DefineCast(value.Float4, value.Float8, true, ReturnArgument)
+	for _, exact := range append(integerTypes, value.Numeric) {
+		DefineCast(exact, value.Float4, false, func(c *value.Context, a []value.Value) value.Value {
+			return value.Float4.Parse(c, exact.Format(c, a[0]))
+		})
+	}
+	DefineCast(value.Float8, value.Float4, false, func(_ *value.Context, a []value.Value) value.Value {
+		return checkFloat(float64(float32(a[0].GetFloat())), a[0].GetFloat(), 0, a[0].GetFloat() == 0)
+	})
+	Define("+ - * /", value.Float4, nil, value.Float4, value.Float4)
+	Define("+ - abs sum", value.Float4, nil, value.Float4)
 	DefineCast(value.Boolean, value.Int4, false, ReturnArgument)
 	DefineCast(value.Int4, value.Boolean, false, func(_ *value.Context, a []value.Value) value.Value { return value.NewBoolean(a[0].IsTrue()) })
 	for _, text := range []*value.Type{value.Text, value.Varchar} {

@@ -1,10 +1,6 @@
 package function
 
-import (
-	"slices"
-
-	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
-)
+import "github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 
 // comparisons holds each operator's result for less, equal and greater.
 var comparisons = map[string][3]bool{
@@ -13,9 +9,7 @@ var comparisons = map[string][3]bool{
 }
 
 // IsComparison reports whether name is one of the six comparison operators.
-func IsComparison(name string) bool {
-	return slices.Contains([]string{"=", "<>", "<", "<=", ">", ">="}, name)
-}
+func IsComparison(name string) bool { return comparisons[name] != [3]bool{} }
 
 // DefineComparisons defines the comparison operators of a type, by value.Compare.
 func DefineComparisons(operand *value.Type) {
@@ -28,7 +22,7 @@ func DefineComparisons(operand *value.Type) {
 
 func init() {
 	for _, operand := range []*value.Type{
-		value.Boolean, value.Bytea, value.Text, value.Int2, value.Int4, value.Int8, value.Numeric, value.Float8,
+		value.Boolean, value.Bytea, value.Text, value.Int2, value.Int4, value.Int8, value.Numeric, value.Float4, value.Float8,
 		value.Date, value.Time, value.Timestamp, value.Timestamptz, value.IntervalType,
 	} {
 		DefineComparisons(operand)

@@ -12,6 +12,7 @@ func init() {
 	defineDatetimeArithmetic()
 	timestamp, timestamptz := value.Timestamp, value.Timestamptz
 	Define("now transaction_timestamp", timestamptz, func(c *value.Context, _ []value.Value) value.Value { return value.NewInteger(c.Now) })
+	Define("statement_timestamp", timestamptz, func(c *value.Context, _ []value.Value) value.Value { return value.NewInteger(c.StatementStart) })
 	Define("timezone", timestamp, func(_ *value.Context, a []value.Value) value.Value {
 		return value.CheckTimestamp(value.ConvertToLocal(a[1].GetInteger(), value.FindLocation(a[0].GetText())))
 	}, value.Text, timestamptz)

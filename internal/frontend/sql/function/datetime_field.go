@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 )
 
 // GetUnitName returns the standard spelling of the first argument of date_trunc or extract.
@@ -23,21 +24,11 @@ func truncateTimestamp(unitValue value.Value, instant int64, location *time.Loca
 	if length := value.Units[unit].Microseconds; length > 0 {
 		return value.CheckTimestamp(instant - local + value.RoundDown(local, length)) // It keeps the offset of instant.
 	}
-	year, month, day := value.SplitLocal(local).Date()
-	switch unit {
-	case "day":
-	case "week":
-		day -= (int(value.SplitLocal(local).Weekday()) + 6) % 7
-	case "month":
-		day = 1
-	case "quarter":
-		month, day = (month-1)/3*3+1, 1
-	case "year":
-		month, day = 1, 1
-	default:
+	start, exists := aggregate.TruncateDay(aggregate.TimeUnit(unit), value.SplitLocal(value.RoundDown(local, value.Day)))
+	if !exists {
 		panic(newUnitError(unit, value.Timestamp))
 	}
-	return value.CheckTimestamp(value.ConvertToInstant(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).UnixMicro(), location))
+	return value.CheckTimestamp(value.ConvertToInstant(start.UnixMicro(), location))
 }
 
 // A field is coefficient / 10^scale.
@@ -60,31 +51,6 @@ func extractTimeField(unit string, microseconds int64) (_ field, exists bool) {
 	return field{microseconds % value.Minute, 0}, unit == "microsecond"
 }
 
-func extractDateField(unit string, local int64) (_ int, exists bool) {
-	date := value.SplitLocal(local)
-	switch unit {
-	case "day":
-		return date.Day(), true
-	case "dow":
-		return int(date.Weekday()), true
-	case "isodow":
-		return (int(date.Weekday())+6)%7 + 1, true
-	case "doy":
-		return date.YearDay(), true
-	case "month":
-		return int(date.Month()), true
-	case "quarter":
-		return (int(date.Month()) + 2) / 3, true
-	case "year":
-		return date.Year(), true
-	case "week":
-		_, week := date.ISOWeek()
-		return week, true
-	}
-	isoYear, _ := date.ISOWeek()
-	return isoYear, unit == "isoyear"
-}
-
 func extractField(c *value.Context, unit string, operand *value.Type, v value.Value) field {
 	if operand == value.IntervalType {
 		return extractIntervalField(unit, v.GetInterval())
@@ -102,8 +68,8 @@ func extractField(c *value.Context, unit string, operand *value.Type, v value.Va
 	}
 	timeOfDay := local
 	if operand != value.Time {
-		if number, exists := extractDateField(unit, local); exists {
-			return field{int64(number), 0}
+		if getField := aggregate.DayFields[aggregate.TimeUnit(unit)]; getField != nil {
+			return field{int64(getField(value.SplitLocal(local))), 0}
 		}
 		timeOfDay -= value.RoundDown(local, value.Day)
 	}

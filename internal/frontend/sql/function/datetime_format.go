@@ -1,24 +1,35 @@
 package function
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 )
 
 // formatTokenPattern matches the supported fields of to_char, and otherwise single letters, which are refused.
-var formatTokenPattern = regexp.MustCompile(`"[^"\\]*"|YYYY|IYYY|HH24|HH12|Month|Mon|Day|Dy|DDD|DD|MM|MI|MS|SSSS|SS|US|IW|IDDD|ID|YY|HH|AM|PM|Q|[A-Za-z"\\]`)
+var formatTokenPattern = regexp.MustCompile(`"[^"\\]*"|(?:FM)?(?:YYYY|yyyy|IYYY|HH24|hh24|HH12|Month|Mon|Day|Dy|DDD|ddd|DD|dd|MM|mm|MI|mi|MS|SSSS|ssss|SS|ss|US|IW|IDDD|ID|YY|HH|AM|PM|Q)|[A-Za-z"\\]`)
 
 var formatLayouts = map[string]string{
-	"YYYY": "2006", "YY": "06", "MM": "01", "Mon": "Jan", "DD": "02", "DDD": "002", "Dy": "Mon",
+	"YYYY": "2006", "YY": "06", "MM": "01", "MON": "Jan", "DD": "02", "DDD": "002", "DY": "Mon",
 	"HH24": "15", "HH12": "03", "HH": "03", "MI": "04", "SS": "05", "AM": "PM", "PM": "PM",
 }
 
 func formatToken(token string, local time.Time) string {
 	isoYear, isoWeek := local.ISOWeek()
+	name := strings.ToUpper(token)
+	switch {
+	case len(token) > 1 && token[0] == '"':
+		return token[1 : len(token)-1]
+	case strings.HasPrefix(token, "FM") && token != "FMMS" && token != "FMUS":
+		return cmp.Or(strings.TrimLeft(strings.TrimSpace(formatToken(token[2:], local)), "0"), "0")
+	case formatLayouts[name] != "":
+		return local.Format(formatLayouts[name])
+	}
 	switch token {
 	case "Month":
 		return fmt.Sprintf("%-9s", local.Month())
@@ -32,18 +43,10 @@ func formatToken(token string, local time.Time) string {
 		return fmt.Sprintf("%04d", isoYear)
 	case "IW":
 		return fmt.Sprintf("%02d", isoWeek)
-	case "ID":
-		return fmt.Sprint((int(local.Weekday())+6)%7 + 1)
-	case "Q":
-		return fmt.Sprint((int(local.Month()) + 2) / 3)
+	case "ID", "Q":
+		return fmt.Sprint(aggregate.DayFields[map[string]aggregate.TimeUnit{"ID": aggregate.UnitISODayOfWeek, "Q": aggregate.UnitQuarter}[token]](local))
 	}
-	if len(token) > 1 && token[0] == '"' {
-		return token[1 : len(token)-1]
-	}
-	if formatLayouts[token] == "" {
-		panic(value.Unsupportedf("%q in the format of to_char", token))
-	}
-	return local.Format(formatLayouts[token])
+	panic(value.Unsupportedf("%q in the format of to_char", token))
 }
 
 // isoFormatPattern matches the formats of to_timestamp and to_date under which a text means what its literal means.

@@ -169,9 +169,7 @@ func (f *Function) resolvePolymorphism(arguments []*value.Type) (parameters []*v
 			return declared
 		}
 		element := FindCommonType(f.Name, elements)
-		if declared == AnyArray && element.Array == nil {
-			panic(value.Unsupportedf("an array of arrays"))
-		}
+		value.RefuseIf(declared == AnyArray && element.Array == nil, "an array of arrays")
 		if !slices.Contains(elements, element) {
 			panic(value.Errorf(value.DatatypeMismatch, "could not determine the polymorphic type of %s", f.Name))
 		}

@@ -101,9 +101,7 @@ func init() {
 	defineMatch("~", translateRegularExpression, keepCase)
 	// RE2 also folds letters outside ASCII, among them the Kelvin sign and the long s to k and s.
 	defineMatch("~*", func(pattern string) string {
-		if utf8.RuneCountInString(pattern) < len(pattern) {
-			panic(value.Unsupportedf("~* with a character outside ASCII"))
-		}
+		value.RefuseIf(utf8.RuneCountInString(pattern) < len(pattern), "~* with a character outside ASCII")
 		return "(?i)" + translateRegularExpression(pattern)
 	}, strings.NewReplacer("\u212a", "\ufffd", "\u017f", "\ufffd").Replace)
 	defineMatch("~~", translateLikePattern, keepCase)

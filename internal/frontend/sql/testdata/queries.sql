@@ -222,3 +222,17 @@ SELECT meter_id, time, kwh FROM readings GROUP BY meter_id, time
 SELECT kwh FROM readings GROUP BY meter_id
 SELECT serial FROM (SELECT * FROM meters) m GROUP BY meter_id
 SELECT a.serial FROM meters a, meters b GROUP BY b.meter_id
+SELECT meter_id FROM meters EXCEPT SELECT meter_id FROM readings
+SELECT quality, is_valid FROM readings WHERE meter_id = 1 INTERSECT SELECT quality, is_valid FROM readings WHERE meter_id = 2 AND pulses < 9 EXCEPT SELECT 'A', true ORDER BY 1, 2
+SELECT count(*) FROM (SELECT feeder_id, 1 FROM feeders UNION ALL SELECT NULL, 2 EXCEPT SELECT feeder_id, 1 FROM meters INTERSECT SELECT 7, 1) s WHERE feeder_id IS DISTINCT FROM 2
+SELECT * FROM readings WHERE (meter_id, time) > ($1, $2) ORDER BY meter_id, time LIMIT 40 -- parameters: 10|2026-12-31 22:00
+SELECT count(*) FROM readings WHERE (meter_id, quality) IN ((1, 'A'), (2, 'E')) OR (pulses, quality) NOT IN ((3, 'A'), (NULL, 'e'))
+SELECT (a, b, c) = (1, 1, 1), (a, b, c) <> (1, 1, 1), (a, b, c) < (1, 1, 1), (a, b, c) <= (1, 1, 1), ROW(a, b) >= (c, 1), a, b, c FROM unnest('{0,1,2,NULL}'::int[]) a, unnest('{0,1,2,NULL}'::int[]) b, unnest('{0,1,2,NULL}'::int[]) c
+SELECT generate_series('2026-10-22'::date, '2026-10-28', '1 day')::date AS day, unnest(ARRAY[1.5])::int
+SELECT d, sum(s) OVER (ORDER BY d RANGE BETWEEN '1 day' PRECEDING AND CURRENT ROW) FROM (SELECT time::date d, sum(kwh) s FROM readings GROUP BY 1) t
+SELECT count(*) FILTER (WHERE volts > $1::real), count(*) FILTER (WHERE kwh = $2::real), count(*) FILTER (WHERE kwh::real = '0.1'), max(kwh * $2::real), min(pulses / $2::real), max(kwh::real) FROM readings -- parameters: 230.1|0.1
+SELECT kwh::real, (volts * 10 ^ pulses)::real, (pulses * 9999999)::real, kwh::real::text, nullif(kwh::real, 1), coalesce(kwh::real, volts), round(kwh::real) FROM readings WHERE pulses < 35
+SELECT to_char(time, 'yyyy-mm-dd hh24:mi:ss FMDay, FMDD.FMMM. FMMonth FMHH12 FMMI FMYY FMDDD FMIW FMDy') FROM readings
+SELECT timestamptz 'epoch', timestamp 'epoch', date 'epoch', interval '1 month - 1 day', statement_timestamp() >= now()
+SELECT (m * 2::float8 ^ g)::real FROM generate_series(-149, 124) g, unnest('{1,-1,3,5,7}'::int[]) m
+SELECT 2::float8 ^ g * 2::float8 ^ h * 2::float8 ^ h FROM generate_series(-340, 340) g, unnest('{-340,0,340}'::int[]) h

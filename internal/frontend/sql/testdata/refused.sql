@@ -11,7 +11,7 @@ SELECT * FROM feeders NATURAL JOIN meters
 SELECT * FROM feeders JOIN meters USING (feeder_id) AS j
 SELECT name FROM feeders GROUP BY ROLLUP (name)
 SELECT name FROM feeders GROUP BY GROUPING SETS ((name), ())
-SELECT 1 INTERSECT SELECT 1
+SELECT 1 INTERSECT ALL SELECT 1
 SELECT 1 EXCEPT ALL SELECT 1
 WITH RECURSIVE a AS (SELECT 1) SELECT * FROM a
 SELECT * FROM generate_series(1, 2) WITH ORDINALITY
@@ -30,7 +30,8 @@ SELECT concat(VARIADIC ARRAY['a'])
 SELECT make_date(year => 2026, month => 1, day => 1)
 SELECT (ARRAY[1, 2])[1:2]
 SELECT ARRAY[[1], [2]]
-SELECT 1::real
+SELECT 1::real + 1::real
+SELECT sum(volts::real) FROM readings
 SELECT 'a'::char(2)
 SELECT '1'::json
 SELECT B'1'
@@ -41,7 +42,7 @@ SELECT current_time
 SELECT 2.0 ^ 2
 SELECT substring('abc' FROM 'b')
 SELECT to_char(1.5, '9.9')
-SELECT to_char(now(), 'FMDD')
+SELECT to_char(now(), 'DDth')
 SELECT to_timestamp('01.02.2026', 'DD.MM.YYYY')
 SELECT now() AT TIME ZONE 'CET'
 SELECT date_trunc('century', now())

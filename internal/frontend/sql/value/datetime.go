@@ -100,6 +100,9 @@ func composeTime(text string, groups []string) int64 {
 // parseDatetime returns the date's midnight and the time of day as written, and the instant that they name.
 func parseDatetime(c *Context, text string) (midnight, timeOfDay, instant int64) {
 	trimmed := trimSpace(text)
+	if trimmed == "epoch" {
+		return 0, 0, 0
+	}
 	match := timestampPattern.FindStringSubmatch(trimmed)
 	if match == nil {
 		midnight = RoundDown(ConvertToLocal(c.Now, c.Location), Day)
@@ -176,7 +179,7 @@ func appendTimestamp(c *Context, buffer []byte, v Value) []byte {
 }
 
 func appendTimestamptz(c *Context, buffer []byte, v Value) []byte {
-	offset, sign := GetOffset(v.GetInteger(), c.Location), byte('+')
+	offset, sign := ConvertToLocal(v.GetInteger(), c.Location)-v.GetInteger(), byte('+')
 	if offset < 0 {
 		sign = '-'
 	}

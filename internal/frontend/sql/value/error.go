@@ -26,7 +26,6 @@ const (
 	InvalidParameterValue     = "22023"
 	InvalidEscapeSequence     = "22025"
 	InvalidTextRepresentation = "22P02"
-	ReadOnlyTransaction       = "25006"
 	NoActiveTransaction       = "25P01"
 	InFailedTransaction       = "25P02"
 	InsufficientPrivilege     = "42501"

@@ -74,7 +74,7 @@ func (i Interval) AddTo(instant int64, location *time.Location) Value {
 
 var (
 	// intervalFieldPattern matches a sign, and then a time of day or a number with an optional unit.
-	intervalFieldPattern = regexp.MustCompile(`^([-+]?)(?:(\d{1,9}):([0-5]?\d)(?::([0-5]?\d)(\.\d{1,9})?)?|(\d{1,18})(\.\d{1,15})?(?: *([a-z]+))?)(?: +|$)`)
+	intervalFieldPattern = regexp.MustCompile(`^(?:([-+]) *)?(?:(\d{1,9}):([0-5]?\d)(?::([0-5]?\d)(\.\d{1,9})?)?|(\d{1,18})(\.\d{1,15})?(?: *([a-z]+))?)(?: +|$)`)
 	// UnitNames maps each spelling of a unit of time to its singular.
 	UnitNames = func() map[string]string {
 		names := map[string]string{}

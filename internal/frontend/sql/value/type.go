@@ -56,7 +56,9 @@ var (
 	Int4    = defineIntegerType("int4", "integer", 23, 1007, 4)
 	Int8    = defineIntegerType("int8", "bigint", 20, 1016, 8)
 	Numeric = DefineType(1231, Type{Name: "numeric", SQLName: "numeric", OID: 1700, Size: -1, Category: NumericCategory, Parse: parseNumeric, Append: appendNumber})
-	Float8  = DefineType(1022, Type{Name: "float8", SQLName: "double precision", OID: 701, Size: 8, Category: NumericCategory, IsPreferred: true, Parse: parseFloat, Append: appendFloat})
+	Float8  = DefineType(1022, Type{Name: "float8", SQLName: "double precision", OID: 701, Size: 8, Category: NumericCategory, IsPreferred: true, Parse: floatBits(64).parseFloat, Append: floatBits(64).appendFloat})
+	// Float4 is for parameters and casts. It has no arithmetic of its own, and is held as a double precision.
+	Float4 = DefineType(1021, Type{Name: "float4", SQLName: "real", OID: 700, Size: 4, Category: NumericCategory, Parse: floatBits(32).parseFloat, Append: floatBits(32).appendFloat})
 
 	Date         = DefineType(1182, Type{Name: "date", SQLName: "date", OID: 1082, Size: 4, Category: DatetimeCategory, Parse: parseDate, Append: appendDate})
 	Time         = DefineType(1183, Type{Name: "time", SQLName: "time without time zone", OID: 1083, Size: 8, Category: DatetimeCategory, Parse: parseTime, Append: appendTime})
@@ -172,13 +174,16 @@ func appendBytea(_ *Context, buffer []byte, v Value) []byte {
 	return hex.AppendEncode(append(buffer, `\x`...), []byte(v.GetText()))
 }
 
-func parseFloat(_ *Context, text string) Value {
-	float, err := strconv.ParseFloat(trimSpace(text), 64)
+// floatBits is the size of a floating-point type.
+type floatBits int
+
+func (bits floatBits) parseFloat(_ *Context, text string) Value {
+	float, err := strconv.ParseFloat(trimSpace(text), int(bits))
 	mantissa, _, _ := strings.Cut(strings.ToLower(text), "e")
 	if errors.Is(err, strconv.ErrRange) || err == nil && float == 0 && strings.ContainsAny(mantissa, "123456789") {
-		panic(Errorf(NumericValueOutOfRange, "%.100q is out of range for type double precision", text))
+		panic(Errorf(NumericValueOutOfRange, "%.100q is out of range for type float%d", text, bits/8))
 	} else if err != nil || strings.Contains(text, "_") {
-		panic(newSyntaxError("double precision", text))
+		panic(newSyntaxError("float"+strconv.Itoa(int(bits/8)), text))
 	}
 	return NewFloat(float)
 }
@@ -189,16 +194,20 @@ func appendNumber(_ *Context, buffer []byte, v Value) []byte {
 
 // appendFloat differs from strconv where the shortest text lies exactly halfway between two
 // floats, as 1e+23 does: PostgreSQL then prints more digits.
-func appendFloat(c *Context, buffer []byte, v Value) []byte {
+func (bits floatBits) appendFloat(c *Context, buffer []byte, v Value) []byte {
 	float := v.GetFloat()
-	if !(math.Abs(float) >= 1<<53 && math.Abs(float) < 1e40) {
+	if bits == 32 && math.Abs(float) == 0x1p-12 { // It is the one tie that strconv rounds to an odd digit.
+		return strconv.AppendFloat(buffer, float, 'g', 8, 32)
+	} else if bits == 32 && math.Abs(float) < 1<<24 {
+		return strconv.AppendFloat(buffer, float, 'g', -1, 32)
+	} else if !(math.Abs(float) < 1e40) || bits == 64 && math.Abs(float) < 1<<53 {
 		return appendNumber(c, buffer, v)
 	}
-	for digitCount := 1; ; digitCount++ {
-		text := strconv.FormatFloat(float, 'e', digitCount-1, 64)
+	for digitCount := 0; ; digitCount++ { // 0 selects the shortest text, which for a power of two need not be the nearest of its length.
+		text := strconv.FormatFloat(float, 'e', digitCount-1, int(bits))
 		exact, _ := new(big.Rat).SetString(text)
-		above, _ := new(big.Rat).Add(exact, big.NewRat(1, 100)).Float64()
-		below, _ := exact.Sub(exact, big.NewRat(1, 100)).Float64()
+		above, _ := strconv.ParseFloat(new(big.Rat).Add(exact, big.NewRat(1, 100)).FloatString(2), int(bits))
+		below, _ := strconv.ParseFloat(exact.Sub(exact, big.NewRat(1, 100)).FloatString(2), int(bits))
 		if above == float && below == float {
 			return append(buffer, text...)
 		}

@@ -23,9 +23,9 @@ type Context struct {
 	context.Context
 	// Location is the session's time zone.
 	Location *time.Location
-	// Now is the start of the transaction, in Unix microseconds.
-	Now     int64
-	Session Session
+	// Now is the start of the transaction, and StatementStart that of the execution, in Unix microseconds.
+	Now, StatementStart int64
+	Session             Session
 	// Extension is for functions that another package registers.
 	Extension any
 	// Patterns caches compiled patterns by operator and text.

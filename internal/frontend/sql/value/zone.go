@@ -41,22 +41,12 @@ func FindLocation(name string) *time.Location {
 	return location
 }
 
-// GetOffset returns the microseconds by which location is ahead of UTC at instant.
-func GetOffset(instant int64, location *time.Location) int64 {
-	_, seconds := time.UnixMicro(instant).In(location).Zone()
-	return int64(seconds) * Second
-}
-
 // ConvertToLocal returns the timestamp without time zone of instant.
 func ConvertToLocal(instant int64, location *time.Location) int64 {
-	return instant + GetOffset(instant, location)
+	return instant + timezone.FindOffset(DivideDown(instant, Second), location)*Second
 }
 
-// ConvertToInstant is the inverse of ConvertToLocal. As in PostgreSQL, a repeated local time has the
-// offset after the transition, and a skipped one the offset before it.
+// ConvertToInstant is the inverse of ConvertToLocal.
 func ConvertToInstant(local int64, location *time.Location) int64 {
-	if laterOffset := GetOffset(local+Day, location); GetOffset(local-laterOffset, location) == laterOffset {
-		return local - laterOffset
-	}
-	return local - GetOffset(local-Day, location)
+	return local - timezone.FindLocalOffset(DivideDown(local, Second), location)*Second
 }

@@ -17,3 +17,7 @@ SELECT indrelid::regclass, indkey, indkey[0], indkey[2], array_lower(indkey, 1),
 SELECT 'READINGS'::regclass, to_regclass('missing'), 'int8'::regtype, to_regtype('double precision'), 1184::regtype, 'public'::regnamespace::oid;
 SELECT quote_ident(n), parse_ident(quote_ident(n) || ' . Ab') FROM unnest(ARRAY['kwh', 'time', 'name', 'user', 'A', 'a"b', 'ä', '1a']) n;
 SELECT tablename, tableowner FROM pg_tables WHERE schemaname = current_schema ORDER BY 1;
+\copy readings TO STDOUT CSV HEADER
+\copy (SELECT * FROM "Meter-Sites" ORDER BY 1) TO STDOUT
+\set FETCH_COUNT 5
+SELECT * FROM readings ORDER BY 1, 2;
