@@ -50,8 +50,8 @@ type frameReader struct {
 	partial      *buffer // an incomplete frame, or nil
 	missingBytes int     // a lower bound of what partial lacks
 	skippedBytes int     // the unread part of a refused or spilled frame
-	// dueBytes are expected before the read deadline. Zero means that there is none.
-	dueBytes int
+	// deadline is the read deadline, or zero.
+	deadline time.Time
 	// hasWaited is the result of a beginQuantum that no read has followed yet.
 	hasWaited bool
 }
@@ -176,14 +176,16 @@ func (r *frameReader) skipBatch(read func([]byte) (int, error)) (hasMore bool, e
 // updateDeadline follows a read of byteCount. The next read reports a failure.
 func (r *frameReader) updateDeadline(byteCount int, hasHandledFrame, isInsideFrame bool) {
 	switch {
-	case r.setDeadline == nil || !isInsideFrame && r.dueBytes == 0:
+	case r.setDeadline == nil || !isInsideFrame && r.deadline.IsZero():
+		return
 	case !isInsideFrame:
-		r.dueBytes, _ = 0, r.setDeadline(time.Time{})
-	case hasHandledFrame || byteCount >= r.dueBytes:
-		r.dueBytes, _ = minProgressBytes, r.setDeadline(time.Now().Add(stallTimeout))
+		r.deadline = time.Time{}
+	case hasHandledFrame || r.deadline.IsZero():
+		r.deadline = time.Now().Add(stallTimeout)
 	default:
-		r.dueBytes -= byteCount
+		r.deadline = time.Now().Add(extendStallTimeout(time.Until(r.deadline), byteCount))
 	}
+	_ = r.setDeadline(r.deadline)
 }
 
 // parseFrames handles the complete frames in data and moves the incomplete one

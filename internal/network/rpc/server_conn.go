@@ -24,8 +24,7 @@ const (
 	// admissionTimeout is how long a frame waits for memory. The sender's kernel ends a
 	// connection that accepts nothing for three seconds.
 	admissionTimeout = time.Second
-	// A connection is closed if it transfers neither the rest of a frame nor
-	// minProgressBytes of it within stallTimeout.
+	// A connection is closed once its transfer of a frame is stallTimeout behind the rate of minProgressBytes in that time.
 	stallTimeout     = 5 * time.Second
 	minProgressBytes = 128 << 10
 	// A connection is slow once it has had unwritten replies for slowBacklogDuration.
@@ -34,6 +33,12 @@ const (
 	// slowConnectionDuration after a connection was slow, zero does.
 	contendedBacklogDuration, slowConnectionDuration = 100 * time.Millisecond, time.Minute
 )
+
+// extendStallTimeout returns the time that a transfer has left after byteCount further bytes.
+// Those count at once, because a slow peer opens its window in steps of seconds.
+func extendStallTimeout(remainingTime time.Duration, byteCount int) time.Duration {
+	return min(remainingTime+time.Duration(byteCount)*stallTimeout/minProgressBytes, stallTimeout)
+}
 
 // serverConn is the server's side of a connection.
 type serverConn struct {

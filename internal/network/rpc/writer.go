@@ -18,6 +18,8 @@ const (
 	maxQueuedBytes = 2 * MaxPayloadBytes
 	// chunkBytes is the size up to which a buffer of the queue grows.
 	chunkBytes = 1 << 20
+	// progressStepBytes is the size of the writes that have a stall timeout, which shows progress only between them.
+	progressStepBytes = 32 << 10
 	// A write of minProgressBytes that takes over slowWriteDuration has waited for the peer.
 	slowWriteDuration = 20 * time.Millisecond
 )
@@ -305,8 +307,9 @@ func (w *frameWriter) moveSlowReplies(batch *buffer, backlogDuration time.Durati
 // writeBytes writes batch from offset on. It calls Write even for empty data, as
 // transport.NonBlockingWriter requires.
 func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) error {
-	data := batch.data[offset:]
+	data, writeBytes, remainingTime := batch.data[offset:], minProgressBytes, stallTimeout
 	if w.hasStallTimeout {
+		writeBytes = progressStepBytes
 		defer func() { _ = w.conn.SetWriteDeadline(time.Time{}) }() // The next Write reports a failure.
 	}
 	for {
@@ -319,9 +322,11 @@ func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) erro
 				}
 				data = batch.data[offset:]
 			}
-			_ = w.conn.SetWriteDeadline(time.Now().Add(stallTimeout)) // Write reports a failure
+			start = time.Now()
+			_ = w.conn.SetWriteDeadline(start.Add(remainingTime)) // Write reports a failure
 		}
-		writtenBytes, err := w.conn.Write(data[:min(len(data), minProgressBytes)])
+		writtenBytes, err := w.conn.Write(data[:min(len(data), writeBytes)])
+		remainingTime = extendStallTimeout(remainingTime-time.Since(start), writtenBytes)
 		if err == nil && w.slowWriteCount != nil && writtenBytes == minProgressBytes && time.Since(start) > slowWriteDuration {
 			w.slowWriteCount.Add(1)
 		}
