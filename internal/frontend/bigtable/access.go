@@ -5,10 +5,8 @@ import (
 	"strings"
 	"sync"
 
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
-
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -31,6 +29,8 @@ type openedTable struct {
 	// hasMilliseconds reports whether the granularity is MILLIS.
 	hasMilliseconds func() (bool, error)
 	hasHBaseCaller  bool
+	// isInline makes a lookup fail with errWouldBlock.
+	isInline bool
 }
 
 // dataRequest is a request of the data API.
@@ -57,7 +57,7 @@ func (s *Server) openTable(ctx context.Context, request dataRequest) (openedTabl
 		return openedTable{}, err
 	}
 	hasMilliseconds := sync.OnceValues(func() (bool, error) { return s.granularities.hasMilliseconds(ctx, s.getOwnClient().Table(name), name) })
-	return openedTable{cluster.Table(name), name, hasMilliseconds, hasUserAgent(ctx, hbaseUserAgent)}, nil
+	return openedTable{cluster.Table(name), name, hasMilliseconds, hasUserAgent(ctx, hbaseUserAgent), false}, nil
 }
 
 // GetCallerClient returns the native client that has the rights and limits of a caller. A new
@@ -115,12 +115,8 @@ func authorizeCluster(ctx context.Context, right pb.Right) error {
 }
 
 func getIdentity(ctx context.Context) transport.Identity {
-	caller, isKnown := peer.FromContext(ctx)
-	if !isKnown {
-		return transport.Identity{}
+	if stream := grpcserver.GetStream(ctx); stream != nil {
+		return stream.GetConn().GetIdentity()
 	}
-	if session, isTLS := caller.AuthInfo.(credentials.TLSInfo); isTLS {
-		return transport.GetTLSIdentity(&session.State)
-	}
-	return transport.GetTLSIdentity(nil)
+	return transport.Identity{}
 }

@@ -211,20 +211,25 @@ func appendField(buffer []byte, tag byte, value []byte) []byte {
 }
 
 func (w *chunkWriter) flushChunks() error {
+	defer w.stream.Flush()
+	return w.queueChunks()
+}
+
+// queueChunks lets the last message share the write of the trailers.
+func (w *chunkWriter) queueChunks() error {
 	if len(w.chunks) == 0 {
 		return nil
 	}
 	message := w.chunks
 	w.chunks = nil
-	return w.sendEncoded(message)
+	return w.queueEncoded(message)
 }
 
 // sendAlone sends a message without chunks after the pending rows. The clients
 // disagree on whether last_scanned_row_key precedes the chunks of its message.
 func (w *chunkWriter) sendAlone(response *bigtablepb.ReadRowsResponse) error {
-	if err := w.flushChunks(); err != nil {
+	if err := w.queueChunks(); err != nil {
 		return err
 	}
-	defer w.beginWait()()
-	return w.stream.SendMsg(response)
+	return w.sendMessage(response)
 }

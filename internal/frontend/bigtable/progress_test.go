@@ -47,11 +47,11 @@ func TestPositionsForNodeClientAreText(t *testing.T) {
 
 // countingStream counts the messages of a read.
 type countingStream struct {
-	grpc.ServerStream
+	recordingStream
 	messageCount int
 }
 
-func (s *countingStream) SendMsg(any) error {
+func (s *countingStream) QueueMessage([]byte, func([]byte)) error {
 	s.messageCount++
 	return nil
 }

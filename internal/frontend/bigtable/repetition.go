@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 )
 
 const headerConfirmationTimeout = 10 * time.Second
@@ -30,14 +31,14 @@ func (s *Server) preventRepetition(ctx context.Context) error {
 	if s.isDirect(ctx) {
 		return nil
 	}
-	return confirmHeaders(ctx)
+	return confirmHeaders(ctx, nil)
 }
 
-// confirmHeaders sends the reply's headers, and succeeds once the peer has read them.
-func confirmHeaders(ctx context.Context) error {
+// confirmHeaders sends the reply's headers with fields, and succeeds once the peer has read them.
+func confirmHeaders(ctx context.Context, fields metadata.MD) error {
 	ctx, cancel := context.WithTimeout(ctx, headerConfirmationTimeout)
 	defer cancel()
-	if !pingconn.GetConn(ctx).ConfirmHeaders(ctx) {
+	if !grpcserver.GetStream(ctx).ConfirmHeaders(ctx, fields) {
 		return status.Errorf(codes.Unavailable, "the connection has answered no ping within %v or the deadline, so the call did not apply", headerConfirmationTimeout)
 	}
 	return nil

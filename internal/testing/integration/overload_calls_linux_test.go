@@ -82,6 +82,8 @@ func (f *fixture) newOverloadCall(kind string, tables []*client.Table) startCall
 				onDone(err)
 			})
 		}
+	case "gateway_frames":
+		return f.newFrameCall()
 	case "batch":
 		return runOnGoroutine(func(ctx context.Context, clientIndex int) error {
 			keys, mutations := make([][]byte, overloadBatchSize), make([]*client.Mutation, overloadBatchSize)
