@@ -334,7 +334,7 @@ func formatResults(query *aggregate.Select, results [][]schema.Value) (lines []s
 	for _, result := range results {
 		var identity []byte
 		for _, value := range result[:len(query.GroupKeys)] {
-			identity = value.AppendIdentity(identity)
+			identity = value.AppendEncoding(identity)
 		}
 		position, isFound := groups[string(identity)]
 		if !isFound || len(query.Aggregates) == 0 {

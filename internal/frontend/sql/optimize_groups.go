@@ -20,7 +20,8 @@ type groupPlanner struct {
 	termBudget int
 	// isNullable says that an outer join adds rows without a partial group.
 	isNullable bool
-	hasFailed  bool
+	// readsMeasurement says that an expression reads a numeric or a double as a key. Beside another key, most rows would be a group.
+	readsMeasurement, hasFailed bool
 }
 
 func (n *aggregateNode) pushPartialGroups(b *builder) {
@@ -65,7 +66,7 @@ func (n *aggregateNode) pushPartialGroups(b *builder) {
 	}
 	// With the whole row key in the group key, each row would be a group.
 	isRowKey := !slices.ContainsFunc(p.scan.schema.KeyParts, func(part schema.KeyPart) bool { return findExpression(p.sources, p.scan.columns[part.Column]) < 0 })
-	if p.hasFailed || p.termBudget < 0 || p.scan.disablesPushdown || p.scan.isOrdered || p.scan.prefixPartCount > 0 || isRowKey && lastJoin == nil {
+	if p.hasFailed || p.readsMeasurement && len(p.sources) > 1 || p.termBudget < 0 || p.scan.disablesPushdown || p.scan.isOrdered || p.scan.prefixPartCount > 0 || isRowKey && lastJoin == nil {
 		return
 	}
 	n.keys, n.calls, p.scan.groups = keys, calls, &p.groups
@@ -88,12 +89,12 @@ func (p *groupPlanner) addKey(operand serverOperand) *expression {
 	return operand.output
 }
 
-// requireColumns adds the columns that expressions read as keys. A function could tell 1.0 from 1.00, which share a group.
+// requireColumns adds the columns that expressions read as keys.
 func (p *groupPlanner) requireColumns(expressions ...*expression) {
 	reads := slotSet{}.addReads(expressions...)
 	for _, column := range p.scan.columns {
 		if reads[column.slot] {
-			p.hasFailed = p.hasFailed || !hasExactEquality(column.resultType)
+			p.readsMeasurement = p.readsMeasurement || !hasExactEquality(column.resultType)
 			p.addKey(*p.scan.compileOperand(column))
 		}
 	}
@@ -106,7 +107,7 @@ func (p *groupPlanner) rewriteKey(key *expression) *expression {
 		if operand == nil {
 			return nil
 		}
-		p.hasFailed = p.hasFailed || e != key && (operand.storedType == schema.TypeNumeric || operand.storedType == schema.TypeDouble)
+		p.readsMeasurement = p.readsMeasurement || e != key && (operand.storedType == schema.TypeNumeric || operand.storedType == schema.TypeDouble)
 		return p.addKey(*operand)
 	})
 }

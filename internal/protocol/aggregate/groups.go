@@ -52,7 +52,8 @@ func (r *Reducer) getGroupKeys(group int32) []schema.Value {
 	return r.groupValues[int(group)*len(r.rowKeys):][:len(r.rowKeys)]
 }
 
-// findGroup returns the group of the current values, which it adds if necessary.
+// findGroup returns the group of the current values, which it adds if necessary. 1.0 and 1.00 are in different
+// groups, so that SQL can apply any function to a key.
 func (r *Reducer) findGroup() int32 {
 	if r.evaluateGroupKeys(); r.lastGroup >= 0 && slices.Equal(r.rowKeys, r.getGroupKeys(r.lastGroup)) {
 		return r.lastGroup
@@ -60,7 +61,7 @@ func (r *Reducer) findGroup() int32 {
 	if r.Query == nil { // The rows of a Query's group are adjacent.
 		r.identity = r.identity[:0]
 		for _, value := range r.rowKeys {
-			r.identity = value.AppendIdentity(r.identity)
+			r.identity = value.AppendEncoding(r.identity)
 		}
 		var isFound bool
 		if r.lastGroup, isFound = r.groupsByIdentity[string(r.identity)]; isFound {

@@ -189,19 +189,19 @@ func (bits floatBits) parseFloat(_ *Context, text string) Value {
 }
 
 func appendNumber(_ *Context, buffer []byte, v Value) []byte {
-	return append(buffer, v.getScalar().String()...)
+	return v.getScalar().AppendDecimal(buffer)
 }
 
 // appendFloat differs from strconv where the shortest text lies exactly halfway between two
 // floats, as 1e+23 does: PostgreSQL then prints more digits.
-func (bits floatBits) appendFloat(c *Context, buffer []byte, v Value) []byte {
+func (bits floatBits) appendFloat(_ *Context, buffer []byte, v Value) []byte {
 	float := v.GetFloat()
 	if bits == 32 && math.Abs(float) == 0x1p-12 { // It is the one tie that strconv rounds to an odd digit.
 		return strconv.AppendFloat(buffer, float, 'g', 8, 32)
 	} else if bits == 32 && math.Abs(float) < 1<<24 {
 		return strconv.AppendFloat(buffer, float, 'g', -1, 32)
 	} else if !(math.Abs(float) < 1e40) || bits == 64 && math.Abs(float) < 1<<53 {
-		return appendNumber(c, buffer, v)
+		return append(buffer, v.getScalar().String()...)
 	}
 	for digitCount := 0; ; digitCount++ { // 0 selects the shortest text, which for a power of two need not be the nearest of its length.
 		text := strconv.FormatFloat(float, 'e', digitCount-1, int(bits))
