@@ -27,10 +27,13 @@ func MatchExternalFailures(records []Record, failovers []monitor.Failover, useFa
 	for index := range records {
 		record := &records[index]
 		if record.Action == workload.RollingRestart {
-			_, end := record.GetWindow()
+			start, end := record.GetWindow()
 			for ; len(failovers) > 0 && failovers[0].At < end; failovers = failovers[1:] {
-				record.Nodes = append(record.Nodes, failovers[0].Server)
+				if next := failovers[0]; next.At >= start && !slices.Contains(record.Nodes, next.Server) {
+					record.Nodes, record.Elapsed = append(record.Nodes, next.Server), next.At-start
+				}
 			}
+			record.CompletedCount = len(record.Nodes)
 		}
 		if !record.Action.IsNodeFailure() || record.Target == workload.CoordinatorLeader {
 			continue

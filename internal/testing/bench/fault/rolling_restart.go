@@ -16,6 +16,7 @@ func (in *Injector) runRollingRestart(ctx context.Context, record *Record) {
 		return
 	}
 	if in.isExternal(record) {
+		record.Count = in.Workload.Cluster.Servers
 		in.Announce(fmt.Sprintf("%s is due from outside", record.Action))
 		return
 	}
