@@ -21,6 +21,8 @@ const (
 	// aggregatePageBytes is the size of the selected rows that one request reduces. A get
 	// can wait for one such page; see journal/queries.md. A server of this release also bounds its time.
 	aggregatePageBytes, selectPageBytes = largestPageBytes, 2 << 20
+	// smallSelectPageBytes replaces selectPageBytes while memory is short.
+	smallSelectPageBytes = 64 << 10
 	// groupChunkBytes is the size of unread groups at which a partition waits for the caller.
 	groupChunkBytes = 256 << 10
 )
@@ -46,6 +48,15 @@ type partitionedRead struct {
 
 func (p *partitionedRead) chargePages(byteCount int) (hasRoom bool) {
 	return p.chargeMemory == nil || p.chargeMemory(byteCount)
+}
+
+// reservePage charges the largest page for which there is room, or else a small one.
+func (p *partitionedRead) reservePage() (pageBytes int) {
+	if p.chargePages(selectPageBytes) {
+		return selectPageBytes
+	}
+	p.chargePages(smallSelectPageBytes - selectPageBytes)
+	return smallSelectPageBytes
 }
 
 // groupChunk is the encoded groups of consecutive pages, and then any error that ends the partition.
@@ -117,7 +128,9 @@ func (p *partitionedRead) fetchSequentially(ctx context.Context, keys Range, yie
 		for isLast := false; err == nil && !isLast; pageRows = 0 {
 			var encoded []byte
 			cursor.options.PageRows = pageRows
-			if encoded, isLast, err = p.appendPage(ctx, cursor, nil); err == nil && !yield(encoded, nil) {
+			pageBytes := p.reservePage()
+			encoded, isLast, err = p.appendPage(ctx, cursor, pageBytes, nil)
+			if p.chargePages(-pageBytes); err == nil && !yield(encoded, nil) {
 				return
 			}
 		}
@@ -192,11 +205,11 @@ func (p *partitionedRead) readPartition(ctx context.Context, cursor *scanCursor,
 		var chunk groupChunk
 		for hasRoom := true; hasRoom && !isLast && len(chunk.encoded) < groupChunkBytes; {
 			slot.runRequest(func() {
-				if hasRoom = isReached || p.chargePages(0); hasRoom {
-					previousBytes := cap(chunk.encoded)
-					chunk.encoded, isLast, chunk.err = p.appendPage(ctx, cursor, chunk.encoded)
-					p.chargePages(cap(chunk.encoded) - previousBytes)
+				pageBytes, previousBytes := p.reservePage(), cap(chunk.encoded)
+				if hasRoom = pageBytes == selectPageBytes; hasRoom || isReached {
+					chunk.encoded, isLast, chunk.err = p.appendPage(ctx, cursor, pageBytes, chunk.encoded)
 				}
+				p.chargePages(cap(chunk.encoded) - previousBytes - pageBytes)
 			})
 		}
 		chunk.identity = cursor.identity
@@ -209,10 +222,10 @@ func (p *partitionedRead) readPartition(ctx context.Context, cursor *scanCursor,
 }
 
 // appendPage appends the groups of the next page, and advances cursor past it.
-func (p *partitionedRead) appendPage(ctx context.Context, cursor *scanCursor, encoded []byte) (extended []byte, isLast bool, err error) {
+func (p *partitionedRead) appendPage(ctx context.Context, cursor *scanCursor, pageBytes int, encoded []byte) (extended []byte, isLast bool, err error) {
 	request := cursor.newRequest(cursor.keys, aggregatePageBytes)
 	if p.method == rpc.MethodSelect {
-		request.MaxBytes = selectPageBytes
+		request.MaxBytes = pageBytes
 	}
 	reply, destination, err := p.table.sendRouted(ctx, p.method, request.Target, nil, nil,
 		func(payload []byte, target clientrpc.Target) []byte {

@@ -28,7 +28,18 @@ A gateway with the port divides the 3/4 of its budget that is for requests equal
 
 SQL's half covers rows, pages, messages and prepared statements. A client may hold three times what remains free, and the same rule applies to connections. Fixed equal shares would need the number of clients, and would waste memory in the usual case of one.
 
-Pages are counted by their real size after they arrive. Reserving the largest page first would take 72 MiB for each aggregate over 32 regions, whose replies are a few kilobytes. So the requests in flight can overdraw the share, by one page for each query and server; no scan starts until that has drained.
+A request is charged its largest page, and then the page's real size. Without room it asks for 64 KiB, and only for the region that the caller is reading. Reserving for the whole query would take 72 MiB for each aggregate over 32 regions, whose replies are a few kilobytes.
+
+Peak resident memory of a gateway with `--memory-mib 256`, whose callers send `SELECT *` of 2 million rows in 40 regions and read nothing; single runs:
+
+| Callers | Pages not counted (ab3b0656) | Charged on arrival (6a5326f5) | Charged before the request |
+| --- | --- | --- | --- |
+| 20, one each 0.2 s | 594 MiB | 205 MiB | |
+| 20 at once | | 565 to 584 MiB | 213 MiB |
+| 200 at once | | 2,575 to 2,734 MiB | 244 MiB |
+| 700 at once | | 2,453 MiB | 258 MiB |
+
+With 700, the small pages of the admitted scans overdraw SQL's half, and another client's sort fails until those callers have stalled for 10 s.
 
 A timeout for a stalled reader would end a slow but legitimate export on an idle gateway. Instead a reservation that fails closes a connection that has not read its result for 10 s.
 

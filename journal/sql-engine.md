@@ -20,6 +20,8 @@ Reading the grammar, and comparing with PostgreSQL, showed input whose tree has 
 
 - `(SELECT … ORDER BY a) LIMIT 1` loses its `ORDER BY`, and an outer `WITH` replaces an inner one.
 - `substring(s FOR 2 FROM 3)` swaps its arguments, and `float(10)` becomes a double.
+- `OVER (w)` has the tree of `OVER w`.
+- `COPY (…) TO STDOUT` without `WITH` takes an option from an earlier parse, because its rule leaves a value of the pooled stack. `checkTokens` inserts the word.
 - `E'\xe4'` becomes a character, `N'a'` loses its type, and some long names are not cut.
 - The lexer is quadratic in a run of operator characters and in a string that continues on many lines: 1 MB of either took more than 15 s.
 
@@ -60,9 +62,12 @@ A later review added 14 combinations of key layouts and encodings with 1,500 que
 - A substring kept its whole source, which the budget did not count: a sort of 400,000 short prefixes held 2,351 MiB under a budget of 64. Substrings are now copied.
 - The groups' slices doubled, so 1.25 million groups near the budget of 512 MiB took 984 MB of resident memory, twice. With chunks of 256 groups and a limit on the command's heap they took 522 and 532 MB. The two changes were not measured apart.
 
+A second review wrote 420 statements as analysts, BI tools and ORMs do, and 100 on the catalog and the settings. Its findings are bugs W860 to W865. Of the first 332, 149 had PostgreSQL's result and 87 were refused; afterwards 165 and 71. The additions were chosen by what psycopg, asyncpg's pool, JDBC and Django send.
+
 These remain:
 
-- Some statements that PostgreSQL 15 rejects return the evident result: `OVER (w)` of a window with a frame, a `FULL JOIN` without an equality, `a IS NOT NULL` grouped by `a IS NULL`, and some malformed regular expressions.
 - An error in a value that the result does not need depends on the plan, as it does in PostgreSQL.
-- The servers do not tell an overflow of a sum of doubles from a stored `Infinity`, so an infinite partial sum is an error in both cases.
 - `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.
+- The most frequent refusals are `ROLLUP`, `WITH RECURSIVE`, `(a, b) IN (SELECT …)`, `count(t.*)`, `corr`, `ln`, `regexp_replace`, `to_char` of a number, and JSON. asyncpg cannot send an array, because it reads the type with a recursive query. Django's `inspectdb` needs `WITH ORDINALITY`.
+- The catalog describes regiondb, so its sizes, roles and system objects differ. `indkey::int2[]` starts at 1 instead of 0.
+- A cursor starts its query at the first `FETCH`, also `WITH HOLD`.

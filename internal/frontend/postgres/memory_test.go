@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -71,34 +72,57 @@ func TestTimeoutAppliesToEachFetch(t *testing.T) {
 	})
 }
 
-func TestPagesOfAScanCountAndStopAtTheLimit(t *testing.T) {
-	const regionCount, regionBytes, memoryBytes = 24, 1 << 20, 24 << 20
-	runWithFixture(t, Config{MemoryBytes: memoryBytes}, func(t *testing.T, f *fixture) {
-		parsed, err := schema.Parse(schema.Definition{Key: "{id:2}", Columns: "id bigint, note text", Family: "r"})
+// createNotes returns the rows of "SELECT id, length(note) FROM notes".
+func createNotes(t *testing.T, f *fixture, regionCount, regionRowCount, noteBytes int) (rows []string) {
+	parsed, err := schema.Parse(schema.Definition{Key: "{id:3}", Columns: "id bigint, note text", Family: "r"})
+	require.NoError(t, err)
+	spec := client.TableSpec{Name: "notes", Families: []client.Family{{Name: "r"}}, Attributes: map[string][]byte{schema.Attribute: []byte(parsed.GetEncoding())}}
+	for region := 1; region < regionCount; region++ {
+		spec.SplitKeys = append(spec.SplitKeys, fmt.Appendf(nil, "%03d", region*regionRowCount))
+	}
+	require.NoError(t, f.native.CreateTable(t.Context(), spec))
+	for id := range regionCount * regionRowCount {
+		mutation := client.NewMutation(fmt.Appendf(nil, "%03d", id))
+		mutation.Set("r", "note", slices.Repeat([]byte("x"), noteBytes))
+		_, err := f.native.Table("notes").Mutate(t.Context(), mutation)
 		require.NoError(t, err)
-		spec := client.TableSpec{Name: "notes", Families: []client.Family{{Name: "r"}}, Attributes: map[string][]byte{schema.Attribute: []byte(parsed.GetEncoding())}}
-		for id := 1; id < regionCount; id++ {
-			spec.SplitKeys = append(spec.SplitKeys, fmt.Appendf(nil, "%02d", id))
-		}
-		require.NoError(t, f.native.CreateTable(t.Context(), spec))
-		var expectedRows []string
-		for id := range regionCount {
-			mutation := client.NewMutation(fmt.Appendf(nil, "%02d", id))
-			mutation.Set("r", "note", slices.Repeat([]byte("x"), regionBytes))
-			_, err := f.native.Table("notes").Mutate(t.Context(), mutation)
-			require.NoError(t, err)
-			expectedRows = append(expectedRows, fmt.Sprint(id, "|", regionBytes))
-		}
-		connection := f.openConnection(nil)
+		rows = append(rows, fmt.Sprint(id, "|", noteBytes))
+	}
+	return rows
+}
+
+func TestPagesOfAScanCountAndStopAtTheLimit(t *testing.T) {
+	const regionBytes, memoryBytes = 1 << 20, 24 << 20
+	runWithFixture(t, Config{MemoryBytes: memoryBytes}, func(t *testing.T, f *fixture) {
+		expectedRows, connection := createNotes(t, f, 24, 1, regionBytes), f.openConnection(nil)
 		for range 2 { // The second scan knows all regions.
 			firstRow := runQuery(connection, "BEGIN; DECLARE c CURSOR FOR SELECT id, length(note) FROM notes; FETCH c")
 			time.Sleep(time.Second)
-			synctest.Wait()
 			require.Greater(t, f.server.reservedBytes.Load(), int64(suspendedPortalBytes+regionBytes))
 			require.Less(t, f.server.reservedBytes.Load(), int64(memoryBytes/2))
 			require.Equal(t, strings.Join(expectedRows, ";"), firstRow+";"+runQuery(connection, "FETCH ALL c"))
 			require.Empty(t, runQuery(connection, "COMMIT"))
 			require.Zero(t, f.server.reservedBytes.Load())
 		}
+	})
+}
+
+func TestSimultaneousScansStayWithinTheLimit(t *testing.T) {
+	const memoryBytes = 40 << 20
+	runWithFixture(t, Config{MemoryBytes: memoryBytes}, func(t *testing.T, f *fixture) {
+		expectedRows := createNotes(t, f, 3, 64, 32<<10)
+		require.Equal(t, "192", runQuery(f.openConnection(nil), "SELECT count(*) FROM notes"))
+		var readers sync.WaitGroup
+		for range 16 {
+			connection := f.openConnection(nil)
+			readers.Go(func() {
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+				firstRow := runQuery(connection, "BEGIN; DECLARE c CURSOR FOR SELECT id, length(note) FROM notes; FETCH c")
+				time.Sleep(time.Second)
+				assert.Less(t, f.server.reservedBytes.Load(), int64(memoryBytes))
+				assert.Equal(t, strings.Join(expectedRows, ";"), firstRow+";"+runQuery(connection, "FETCH ALL c"))
+			})
+		}
+		readers.Wait()
 	})
 }

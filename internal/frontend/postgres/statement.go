@@ -294,6 +294,9 @@ func (c *connection) runPortal(p *portal, suspend func(struct{}) bool) {
 		if len(c.output) >= flushBytes {
 			c.chargePages(cap(c.output))
 			defer c.chargePages(-cap(c.output))
+			if c.share.reservedBytes.Load() > c.server.config.MemoryBytes*7/8 { // The pages of many admitted scans have overdrawn the client's share.
+				c.reserveMemory(0)
+			}
 			c.flushOutput()
 			if c.waitStartNanoseconds.Store(0); p.conversion.Err() != nil {
 				return context.Cause(p.conversion.Context)

@@ -229,5 +229,5 @@ func splitKeyConditions(conditions, keys []*expression, slots slotSet) (selected
 
 // hasExactEquality reports whether equal values of t are identical, unlike 1.0 and 1.00, 0 and -0, or 1 day and 24 hours.
 func hasExactEquality(t *value.Type) bool {
-	return t != value.Numeric && t != value.Float8 && t != value.IntervalType && t.Element == nil
+	return t != value.Numeric && t != value.Float4 && t != value.Float8 && t != value.IntervalType && t.Element == nil
 }

@@ -45,7 +45,7 @@ type Select struct {
 	Aggregates []Aggregate
 
 	// ChargeMemory, if set, counts the pages that the client holds, from any goroutine. A negative byteCount
-	// releases them. While it returns false, the client requests only the page that the caller needs next.
+	// releases them. While it returns false, the client requests only small pages that the caller needs next.
 	ChargeMemory func(byteCount int) (hasRoom bool)
 }
 
