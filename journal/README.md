@@ -120,6 +120,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Client calls that the workloads do not stress](client-paths.md)
 - [The client's cost of a request, and of a late one](client-cost.md)
 - [The calm tail at ten times the load](calm-stalls.md)
+- [Garbage collections beside requests](collections.md)
 - [Aggregates and many ranges reuse the scan](queries.md)
 - [Schemas, and the servers' part of a query](typed-queries.md)
 

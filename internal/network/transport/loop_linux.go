@@ -271,26 +271,33 @@ func (w *loopWorker) runWorker() {
 	l.ensureWorker()
 }
 
-// serveConnection requires the mutex, which it releases during the callback. It returns the time after that.
+// serveConnection runs one callback or starts a worker. It requires the mutex, which it releases meanwhile, and returns the time after that.
 func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	l := w.loop
-	conn := l.popConnection()
 	if l.stalledCount > maxStalledCount {
+		conn := l.popConnection()
 		l.goroutines.StartTask(func() { l.runCallbackAlone(conn) })
 		return getLoopTime()
-	}
-	isBehind := l.first != nil && now-max(conn.readyTime, l.workerStartTime) > maxReadyDuration
-	switch {
-	case !isBehind && l.readyCount <= min(connectionsPerWorker*l.workerCount, maxEventCount/2):
-	case l.countBusyProcessors() < runtime.GOMAXPROCS(0):
-		l.startWorker()
-	default:
-		processors.ReportShortage()
 	}
 	if now-l.watchdogResetTime > stallTimeout/2 {
 		l.watchdogResetTime = now
 		l.watchdog.Reset(stallTimeout)
 	}
+	isBehind := l.readyCount > 1 && now-max(l.first.readyTime, l.workerStartTime) > maxReadyDuration
+	switch {
+	case !isBehind && l.readyCount-1 <= min(connectionsPerWorker*l.workerCount, maxEventCount/2):
+	case l.countBusyProcessors() < runtime.GOMAXPROCS(0):
+		// The new worker is in the run queue of this processor, from which no other takes it while a garbage
+		// collection keeps them busy. A yield uses the global queue, which they poll; see journal/collections.md.
+		l.startWorker()
+		l.mutex.Unlock()
+		runtime.Gosched()
+		l.mutex.Lock()
+		return getLoopTime()
+	default:
+		processors.ReportShortage()
+	}
+	conn := l.popConnection()
 	l.mutex.Unlock()
 	isOpen := conn.runCallback(w)
 	now = getLoopTime()
