@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
@@ -159,7 +160,7 @@ func (c *Call) startHandler(ctx context.Context, handler respondingHandler, call
 	callCount.Add(1)
 	responder, payload := c.Detach(), &buffer{}
 	// A small payload, such as that of a long poll, holds no pooled buffer.
-	isPooled := len(c.Payload) > readBytes
+	isPooled := len(c.Payload) > 1<<minBufferShift
 	if isPooled {
 		payload = acquireBuffer(len(c.Payload))
 	}
@@ -177,6 +178,7 @@ func (c *Call) startHandler(ctx context.Context, handler respondingHandler, call
 			defer payload.returnToPool()
 		}
 		handler(ctx, payload.data, responder)
+		bytesutil.Invalidate(payload.data)
 	})
 }
 

@@ -57,7 +57,7 @@ var (
 	// PrepareRegions is a hint to replay or warm regions before their assignment.
 	PrepareRegions = rpc.Procedure[*pb.PrepareRegionsRequest, *pb.Empty]{Method: rpc.MethodPrepareRegions}
 	// UpdateStandbys comes from the owner of regions whose successor the server is.
-	UpdateStandbys = rpc.Procedure[*pb.UpdateStandbysRequest, *pb.UpdateStandbysResponse]{Method: rpc.MethodUpdateStandbys}
+	UpdateStandbys = rpc.Procedure[*pb.UpdateStandbysRequest, *pb.UpdateStandbysResponse]{Method: rpc.MethodUpdateStandbys, BorrowedField: "records"}
 	// MoveRegion returns when the move is committed.
 	MoveRegion = rpc.Procedure[*pb.MoveRegionRequest, *pb.Empty]{Method: rpc.MethodMoveRegion}
 	// SplitRegion returns when the split is committed.

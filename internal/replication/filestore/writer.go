@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -113,10 +114,10 @@ func (w *writer) Write(data []byte) (int, error) {
 			if err := w.startChunk(false); err != nil {
 				return len(data) - len(rest), err
 			}
-			w.buffer = slices.Grow(w.buffer, chunkBytes)
+			w.buffer = bytesutil.GrowPooled(w.buffer, chunkBytes)
 		}
 		byteCount := min(len(rest), chunkBytes-len(w.buffer))
-		w.buffer, rest = append(w.buffer, rest[:byteCount]...), rest[byteCount:]
+		w.buffer, rest = append(bytesutil.GrowPooled(w.buffer, byteCount), rest[:byteCount]...), rest[byteCount:]
 	}
 	return len(data), nil
 }
@@ -221,6 +222,11 @@ func (w *writer) Finish(ctx context.Context) (*pb.StoredFile, error) {
 	}
 	if err := w.waitForChunk(); err != nil {
 		return nil, err
+	}
+	if w.failures == nil { // No dropped replica reads the last chunk.
+		bytesutil.ReleaseBuffer(w.buffer)
+		bytesutil.ReleaseBuffer(w.sentBuffer)
+		w.buffer, w.sentBuffer = nil, nil
 	}
 	file := &pb.StoredFile{Incarnation: w.id.incarnation, Number: w.id.number, SizeBytes: w.sentBytes, Checksum: w.checksum}
 	for len(w.activeIDs) < placement.ReplicaCount {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -52,8 +53,8 @@ func SendAppend(client *rpc.Client, frame []byte, onReply func(payload []byte, e
 
 // CallAppend returns when the store behind client has synced request.Records.
 func CallAppend(ctx context.Context, client *rpc.Client, request AppendRequest) error {
-	frame := append(acquireChunkBuffer(AppendHeaderBytes + len(request.Records))[:AppendHeaderBytes], request.Records...)
-	defer releaseChunkBuffer(frame)
+	frame := append(bytesutil.AcquireBuffer(AppendHeaderBytes + len(request.Records))[:AppendHeaderBytes], request.Records...)
+	defer bytesutil.ReleaseBuffer(frame)
 	request.PutHeader(frame)
 	_, err := client.Call(ctx, rpc.MethodAppendLog, frame)
 	return err
@@ -77,13 +78,21 @@ func ReadLog(ctx context.Context, client *rpc.Client, request *pb.ReadLogRequest
 	return readProcedure{Method: rpc.MethodReadLog}.Call(ctx, client, request)
 }
 
+// ReadLogPooled is ReadLog whose records the caller passes to bytesutil.ReleaseBuffer.
+func ReadLogPooled(ctx context.Context, client *rpc.Client, request *pb.ReadLogRequest) (response *pb.ReadLogResponse, err error) {
+	err = readProcedure{Method: rpc.MethodReadLog, BorrowedField: "records"}.CallBorrowing(ctx, client, request, func(borrowed *pb.ReadLogResponse) {
+		response, borrowed.Records = borrowed, bytesutil.Append(bytesutil.AcquireBuffer(len(borrowed.Records)), borrowed.Records)
+	})
+	return response, err
+}
+
 // Register serves the store on a peer port.
 func (s *Store) Register(server *rpc.Server) {
 	server.Handle(rpc.MethodAppendLog, s.handleAppend)
 	inspectProcedure{Method: rpc.MethodInspectLog}.Handle(server, s.handleInspect)
 	readProcedure{Method: rpc.MethodReadLog, Recycle: func(request *pb.ReadLogRequest, response *pb.ReadLogResponse) {
 		if request.Filter == nil {
-			releaseChunkBuffer(response.Records)
+			bytesutil.ReleaseBuffer(response.Records)
 		}
 	}}.Handle(server, s.handleRead)
 }
@@ -135,7 +144,7 @@ func (s *Store) handleRead(ctx context.Context, request *pb.ReadLogRequest) (*pb
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read log %d: range [%d, %d) is empty", request.Incarnation, span.Start, span.End)
 	}
 	if request.Filter == nil {
-		records, err := s.readChunkInto(acquireChunkBuffer(getChunkCapacity(span)), request.Incarnation, span)
+		records, err := s.readChunkInto(bytesutil.AcquireBuffer(getChunkCapacity(span)), request.Incarnation, span)
 		return &pb.ReadLogResponse{Records: records, NextPosition: span.Start + uint64(len(records))}, err
 	}
 	return s.chunks.SelectRecords(ctx, request, func() ([]byte, error) { return s.readChunk(request.Incarnation, span) })

@@ -4,28 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
 // maxChunkBytes bounds the result of a read, unless its first record is larger.
 const maxChunkBytes = 4 << 20
-
-// chunkBuffers holds buffers for reads and copies. Without it, the repair after a crash allocated
-// each byte several times, and so caused a garbage collection on every survivor.
-var chunkBuffers sync.Pool
-
-// acquireChunkBuffer returns an empty buffer for capacityBytes.
-func acquireChunkBuffer(capacityBytes int) []byte {
-	if pooled, isFound := chunkBuffers.Get().(*[]byte); isFound && cap(*pooled) >= capacityBytes {
-		return (*pooled)[:0]
-	}
-	return make([]byte, 0, capacityBytes)
-}
-
-func releaseChunkBuffer(buffer []byte) { chunkBuffers.Put(&buffer) }
 
 // extentReader reads extents through one reusable buffer.
 type extentReader struct {
@@ -45,8 +31,8 @@ func getChunkCapacity(span Range) int { return int(min(span.GetSize(), maxChunkB
 
 // readChunkInto is readChunk that appends to the empty buffer records.
 func (s *Store) readChunkInto(records []byte, incarnation uint64, span Range) ([]byte, error) {
-	reader := extentReader{store: s, buffer: acquireChunkBuffer(0)}
-	defer func() { releaseChunkBuffer(reader.buffer) }()
+	reader := extentReader{store: s, buffer: bytesutil.AcquireBuffer(maxExtentBytes)}
+	defer func() { bytesutil.ReleaseBuffer(reader.buffer) }()
 	tried := map[*extent]bool{}
 	for uint64(len(records)) < min(span.GetSize(), maxChunkBytes) {
 		position := span.Start + uint64(len(records))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
@@ -169,11 +170,12 @@ func (c *copySet) replicateRange(ctx context.Context, span logstore.Range, prefe
 			return targets, ctx.Err()
 		}
 		request := &pb.ReadLogRequest{Incarnation: c.incarnation, StartPosition: position, EndPosition: span.End}
-		response, _, err := c.readChunk(ctx, c.listSources(position), request)
+		response, _, err := c.readChunk(ctx, logstore.ReadLogPooled, c.listSources(position), request)
 		if err != nil {
 			return nil, err
 		}
 		c.copyChunk(ctx, class, targets, position, response.Records)
+		bytesutil.ReleaseBuffer(response.Records)
 	}
 }
 

@@ -217,7 +217,7 @@ func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *
 // readRecords moves the server that has answered to the front of serverIDs.
 func (r *Reader) readRecords(ctx context.Context, serverIDs []uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
 	read := func(request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
-		response, sourceID, err := r.environment.readChunk(ctx, serverIDs, request)
+		response, sourceID, err := r.environment.readChunk(ctx, logstore.ReadLog, serverIDs, request)
 		if err == nil {
 			index := slices.Index(serverIDs, sourceID)
 			serverIDs[0], serverIDs[index] = sourceID, serverIDs[0]
@@ -251,9 +251,11 @@ func (s segmentRecords) applyRecords(fragments *assembler, apply func(sequence u
 	return s.err
 }
 
+type readLogFunc func(context.Context, *rpc.Client, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
+
 // readChunk returns the first successful reply and its server. It asks the live
 // servers first, and one more after each failure, after hedgeDelay, and when the last one is fenced.
-func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, uint64, error) {
+func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverIDs []uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, uint64, error) {
 	type readResult struct {
 		serverID uint64
 		response *pb.ReadLogResponse
@@ -280,7 +282,7 @@ func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request 
 				}()
 			}
 			go func(serverID uint64) {
-				response, err := e.readFromServer(readContext, serverID, request)
+				response, err := e.readFromServer(readContext, readLog, serverID, request)
 				results <- readResult{serverID, response, err}
 			}(remainingIDs[0])
 			remainingIDs, hedge = remainingIDs[1:], time.After(hedgeDelay)
@@ -315,10 +317,10 @@ func (e Environment) sortLiveFirst(serverIDs []uint64) []uint64 {
 	return append(live, others...)
 }
 
-func (e Environment) readFromServer(ctx context.Context, serverID uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+func (e Environment) readFromServer(ctx context.Context, readLog readLogFunc, serverID uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
 	client, err := e.getClient(serverID)
 	if err != nil {
 		return nil, err
 	}
-	return logstore.ReadLog(ctx, client, request)
+	return readLog(ctx, client, request)
 }

@@ -82,7 +82,7 @@ func TestPartialCopyHidesNoTruncatedJournal(t *testing.T) {
 		c.startNode(c.nodes[1])
 		// A recovery copies three of the six missing records, and ends.
 		copies := newCopySet(c.coordinator, log.incarnation)
-		chunk, _, err := copies.readChunk(c.Context(), []uint64{c.nodes[1].record.Id},
+		chunk, _, err := copies.readChunk(c.Context(), logstore.ReadLog, []uint64{c.nodes[1].record.Id},
 			&pb.ReadLogRequest{Incarnation: log.incarnation, StartPosition: log.positions[4], EndPosition: log.positions[7]})
 		require.NoError(c, err)
 		require.NoError(c, copies.sendCopy(c.Context(), truncated.record.Id, &logstore.Inventory{}, log.positions[4], chunk.Records))

@@ -17,8 +17,9 @@ const (
 	maxFeedBytes = 32 << 20
 	// feedBatchBytes is the growth of the feeds after which WatchFeeds signals.
 	feedBatchBytes = 512 << 10
-	// maxRetainedFeedBytes is the largest buffer that a feed keeps, uncharged, for its next records.
-	maxRetainedFeedBytes = 8 << 10
+	// maxRetainedFeedBytes is the largest buffer that a feed keeps, uncharged, for its next records, unless
+	// it had filled 1/retainedFeedDivisor of it.
+	maxRetainedFeedBytes, retainedFeedDivisor = 8 << 10, 4
 )
 
 // Feed is the owner's side of a standby. It retains a region's new records until the
@@ -99,9 +100,10 @@ func (f *Feed) measureRecords(position uint64) (recordCount, sizeBytes int) {
 
 func (f *Feed) discardRecords(position uint64) {
 	recordCount, sizeBytes := f.measureRecords(position)
+	isOversized := cap(f.records) > max(maxRetainedFeedBytes, retainedFeedDivisor*len(f.records))
 	f.records, f.marks = slices.Delete(f.records, 0, sizeBytes), slices.Delete(f.marks, 0, recordCount)
 	f.region.engine.memory.feeds.Add(-int64(sizeBytes))
-	if recordCount > 0 && cap(f.records) > maxRetainedFeedBytes {
+	if isOversized {
 		f.records, f.marks = slices.Clone(f.records), slices.Clone(f.marks)
 	}
 }

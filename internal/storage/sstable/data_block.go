@@ -3,6 +3,7 @@ package sstable
 import (
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -172,7 +173,8 @@ func (r *Reader) Preload(acquireBytes func(byteCount int) error) error {
 		return err
 	}
 	var blocks partition
-	var window []byte
+	window := bytesutil.AcquireBuffer(maxReadAheadBytes)
+	defer func() { bytesutil.ReleaseBuffer(window) }()
 	for position := file.topIndex.findLowerBound(r.bounds.Start); position < file.topIndex.count && start < end; position++ {
 		if err := r.loadPartition(file, position, merge.AccessBulk, true, &blocks); err != nil {
 			return err

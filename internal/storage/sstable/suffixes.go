@@ -2,9 +2,11 @@ package sstable
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -177,6 +179,7 @@ func (b *suffixSummaryBuilder) addKeys(previousKey, first, last []byte) {
 	} else {
 		last = nil
 	}
+	b.sample = bytesutil.GrowPooled(b.sample, len(first)+len(last)+2*binary.MaxVarintLen16)
 	b.sample = row.AppendBytes(row.AppendBytes(b.sample, first), last)
 	if len(b.sample) >= maxKeySampleBytes {
 		b.finishSummary()
@@ -201,6 +204,7 @@ func (b *suffixSummaryBuilder) finishSummary() suffixSummary {
 			b.summary.addKeys(first, first)
 		}
 	}
+	bytesutil.ReleaseBuffer(b.sample)
 	b.sample, b.hasSelected = nil, true
 	return b.summary
 }

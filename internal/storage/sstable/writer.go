@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -173,7 +174,7 @@ func (w *Writer) writeEncodedBlock(payload []byte, compress func([]byte) ([]byte
 	if len(payload) > writeBufferBytes {
 		return w.writeLargeBlock(payload, codec)
 	}
-	w.buffer = appendStoredBlock(w.buffer, payload, codec, w.offset)
+	w.buffer = appendStoredBlock(bytesutil.GrowPooled(w.buffer, len(payload)+trailerBytes), payload, codec, w.offset)
 	written := handle{offset: w.offset, length: uint32(len(w.buffer) - start)}
 	w.offset = written.getEnd()
 	if len(w.buffer) >= writeBufferBytes {
@@ -222,5 +223,7 @@ func (w *Writer) Finish() (Properties, error) {
 	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, topIndex))
 	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), w.getFormatVersion()), magic...), nil)
 	w.flushBuffer()
+	bytesutil.ReleaseBuffer(w.buffer)
+	w.buffer = nil
 	return w.metadata.Properties, w.err
 }
