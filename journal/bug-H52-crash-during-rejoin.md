@@ -12,4 +12,4 @@ Status: fixed.
 
 **Tests.** `TestFailedRejoinKeepsAMemberIntact`.
 
-**Limit.** In the second case, which lasts milliseconds, the recovery takes up to 10 s more than the usual 22 s.
+**Limit.** In the second case, which lasts milliseconds, the recovery takes [up to 3 s more](bug-H145-slow-recovery-after-rejoin.md) than the usual 22 s.

@@ -50,6 +50,12 @@ func runMemberProcess(encodedConfig string) error {
 	}
 	server := rpc.NewServer(config.Logger)
 	member.Register(server)
+	holdSignals := make(chan os.Signal, 1)
+	signal.Notify(holdSignals, syscall.SIGUSR1)
+	go func() {
+		<-holdSignals
+		member.blockNextPromotion()
+	}()
 	metastore.RegisterHandlers(server, member)
 	server.Serve(listener)
 	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
@@ -58,6 +64,17 @@ func runMemberProcess(encodedConfig string) error {
 		cancel()
 	}()
 	return member.Run(ctx)
+}
+
+// blockNextPromotion takes membershipLock for good once the group has a learner.
+func (m *Member) blockNextPromotion() {
+	for ; ; time.Sleep(100 * time.Microsecond) {
+		m.membershipLock <- struct{}{}
+		if voter := m.voter.Load(); voter != nil && voter.countVoters() < len(voter.server.Cluster().Members()) {
+			return
+		}
+		<-m.membershipLock
+	}
 }
 
 // processCluster runs each member in a process of its own.

@@ -271,11 +271,16 @@ func (m *Member) waitForPromotion(ctx context.Context, learner *instance, admiss
 		if found := answers.findLeader(); found != nil {
 			leader = found.coordinator
 		}
-		isGroupGone := !slices.ContainsFunc(answers, func(a answer) bool {
-			isMember := slices.ContainsFunc(admission.Members, func(member *pb.RaftMember) bool { return member.Name == a.coordinator.Name })
-			return isMember && isSilent(a.report) || a.report.GetRaftClusterId() == admission.RaftClusterId
+		isGroupRunning := answers.countSlots(func(report *pb.GateReport) bool { return report.GetRaftClusterId() == admission.RaftClusterId }) > 0
+		hasSilentMember := slices.ContainsFunc(answers, func(a answer) bool {
+			return isSilent(a.report) && slices.ContainsFunc(admission.Members, func(member *pb.RaftMember) bool { return member.Name == a.coordinator.Name })
 		})
-		if isGroupGone || rpc.GetCode(err) == rpc.CodeNotFound || time.Since(contactTime) > stalledGroupTimeout {
+		// A verified learner blocks a new group for an exclusion lease from its stop, so it must stop early.
+		timeout := stalledGroupTimeout
+		if !isGroupRunning && learner.checkpointIndex.Load() != 0 {
+			timeout = silenceTimeout
+		}
+		if !isGroupRunning && !hasSilentMember || rpc.GetCode(err) == rpc.CodeNotFound || time.Since(contactTime) > timeout {
 			return err
 		}
 	}

@@ -18,7 +18,9 @@ import (
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // faultyFS is the real file system, whose files do not open while fault is set.
@@ -189,6 +191,46 @@ func TestFailedRejoinKeepsAMemberIntact(t *testing.T) {
 		c.startProcess(1)
 		c.waitUntilAllServe()
 	})
+}
+
+// See journal/bug-H145-slow-recovery-after-rejoin.md.
+func TestVerifiedLearnerAndAVoterRecoverWithoutTheLeader(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		t.Run(signal.String(), func(t *testing.T) {
+			c := startProcessCluster(t, 3, shortExclusionLease)
+			c.requireNoLostWrite(func() {
+				c.signalProcess(2, syscall.SIGSTOP)
+				c.waitForExclusion(0, 1)
+				connection := rpc.NewClient(transport.TCP{}, c.coordinators[0].PeerAddress)
+				defer connection.Close()
+				report, err := reportProcedure.Call(c.getContext(), connection, &pb.GateRequest{Version: gateVersion, Coordinators: c.coordinators, Slot: 1})
+				require.NoError(t, err)
+				leader := 1
+				if report.IsLeader {
+					leader = 0
+				}
+				c.signalProcess(leader, syscall.SIGUSR1)
+				pattern := filepath.Join(c.nodes[2].directory, memberPrefix+"*")
+				earlierPaths, err := filepath.Glob(pattern)
+				require.NoError(t, err)
+				c.signalProcess(2, syscall.SIGCONT)
+				c.waitUntil("slot 2 has verified the leader's database", func() bool {
+					paths, _ := filepath.Glob(pattern)
+					return slices.ContainsFunc(paths, func(path string) bool {
+						checkpoint, _ := readCheckpoint(path)
+						return !slices.Contains(earlierPaths, path) && checkpoint.GetRevision() != 0
+					})
+				})
+				c.signalProcess(leader, signal)
+				startTime := time.Now()
+				c.waitUntilServing(1-leader, 2)
+				require.Less(t, time.Since(startTime), stalledGroupTimeout+shortExclusionLease, "the learner waited as for a slow leader")
+				c.killProcesses(leader)
+				c.startProcess(leader)
+				c.waitUntilAllServe()
+			})
+		})
+	}
 }
 
 // Go reads the variables once, so the request needs a process of its own.
