@@ -297,7 +297,7 @@ func (f *changeFeed) readRound(ctx context.Context) (*ChangeBatch, error) {
 	for index, r := range previous {
 		if entry := entriesByRange[index]; entry == nil || !entry.isDone {
 			f.addRange(r)
-		} else if err := f.acceptPage(r, entry, batch); err != nil {
+		} else if err := f.acceptPage(ctx, r, entry, batch); err != nil {
 			return nil, fmt.Errorf("keys from %.64q: %w", r.Keys.Start, err)
 		}
 	}
@@ -330,7 +330,7 @@ func (f *changeFeed) newQuery(position *feedRange) change.Query {
 }
 
 // acceptPage adds the changes of entry to batch, and what follows from requested to the ranges.
-func (f *changeFeed) acceptPage(requested feedRange, entry *batchEntry, batch *ChangeBatch) error {
+func (f *changeFeed) acceptPage(ctx context.Context, requested feedRange, entry *batchEntry, batch *ChangeBatch) error {
 	var page change.Page
 	if err := cmp.Or(entry.err, page.Decode(entry.reply)); err != nil {
 		return err
@@ -369,7 +369,10 @@ func (f *changeFeed) acceptPage(requested feedRange, entry *batchEntry, batch *C
 	if bytes.Equal(keys.End, requested.Keys.End) {
 		return nil
 	}
-	// The cached boundaries spare the rest one round per region.
+	// The cached boundaries spare the rest one round per region. A split causes no redirect, so they may be stale.
+	if cached, _ := f.table.findCachedRegion(clientrpc.Target{Key: keys.End}); !bytes.Equal(cached.Start, keys.End) {
+		f.table.client.router.refreshRoutes(ctx, f.table.name, keys.End)
+	}
 	rest := feedRange{ChangePosition: requested.ChangePosition, isAccepted: requested.isAccepted, end: requested.end}
 	rest.Keys.Start = bytes.Clone(keys.End)
 	f.ranges[len(f.ranges)-1].Keys.End = rest.Keys.Start

@@ -87,21 +87,35 @@ func (r *router) loadRoute(ctx context.Context, tableName string, target clientr
 	}
 	defer endLoad()
 	for {
-		cache := r.cache.Load()
-		if result, found := cache.findRoute(tableName, target); found {
+		if result, found := r.cache.Load().findRoute(tableName, target); found {
 			return result, nil
 		}
-		request := &pb.LoadRoutesRequest{
-			Table: tableName, Key: bytes.Clone(target.Key), Before: target.Before,
-			MinVersion: cache.tables[tableName].version, ClusterId: r.network.GetClusterID(),
-		}
-		if err := r.loadBatch(ctx, request); err != nil {
+		if err := r.loadRoutesAround(ctx, tableName, target); err != nil {
 			return route{}, err
 		}
-		if r.cache.Load().tables[tableName].id != cache.tables[tableName].id {
-			r.poller.endPoll() // It lacks the new table.
-		}
 	}
+}
+
+// refreshRoutes makes one attempt to load the batch around key again. After a failure, the cache stays as it is.
+func (r *router) refreshRoutes(ctx context.Context, tableName string, key []byte) {
+	ctx, cancel := context.WithTimeout(ctx, lookupAttemptTimeout)
+	defer cancel()
+	if endLoad, err := r.beginLoad(ctx, tableName); err == nil {
+		defer endLoad()
+		_ = r.loadRoutesAround(ctx, tableName, clientrpc.Target{Key: key})
+	}
+}
+
+// loadRoutesAround follows beginLoad.
+func (r *router) loadRoutesAround(ctx context.Context, tableName string, target clientrpc.Target) error {
+	cached := r.cache.Load().tables[tableName]
+	err := r.loadBatch(ctx, &pb.LoadRoutesRequest{
+		Table: tableName, Key: bytes.Clone(target.Key), Before: target.Before, MinVersion: cached.version, ClusterId: r.network.GetClusterID(),
+	})
+	if err == nil && r.cache.Load().tables[tableName].id != cached.id {
+		r.poller.endPoll() // It lacks the new table.
+	}
+	return err
 }
 
 // beginLoad admits one load per table at a time. That of a missing table waits for the coordinators.

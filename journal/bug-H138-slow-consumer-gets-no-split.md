@@ -8,4 +8,3 @@ Status: fixed.
 - **Fix:** It also splits after a dropped batch, at the boundaries of that batch's ranges.
 - **Test:** `TestPartitionOfManyRegionsSplitsForASlowConsumer`.
 - **Cost:** None.
-- **Limit:** Regions that have split since the gateway cached them are still reached one per batch.

@@ -100,3 +100,28 @@ func TestPartitionOfManyRegionsSplitsForASlowConsumer(t *testing.T) {
 		require.Equal(t, expected, sortByRow(listTexts(changes)))
 	})
 }
+
+// See journal/bug-H146-slow-consumer-with-stale-regions.md.
+func TestPartitionOfUncachedRegionsSplitsAtOnceForASlowConsumer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const valueBytes, regionCount = 128 << 10, 4 * maxPositionCount
+		request := f.enableChangeStream()
+		for index := range regionCount {
+			f.putValue(fmt.Sprintf("m%02d-1", index), strings.Repeat("v", valueBytes))
+			f.putValue(fmt.Sprintf("m%02d-2", index), strings.Repeat("v", valueBytes))
+		}
+		for index := range regionCount { // The parts stay on their server, so no redirect tells the gateway of them.
+			require.NoError(t, f.native.SplitRegion(t.Context(), fmt.Appendf(nil, "m%02d", index)))
+		}
+		slow := f.dialAdapter(adapterHost+":3", grpc.WithStaticStreamWindowSize(sendQuotaBytes+1))
+		stream, err := slow.data.ReadChangeStream(t.Context(), request)
+		require.NoError(t, err)
+		var closing *bigtablepb.ReadChangeStreamResponse_CloseStream
+		for ; closing == nil; time.Sleep(batchTimeout) {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			closing = response.GetCloseStream()
+		}
+		require.Greater(t, len(closing.NewPartitions), regionCount/maxPositionCount, "the last partition has most of the regions")
+	})
+}
