@@ -292,8 +292,10 @@ func (r *Reducer) findRowSpans(start, end int) (isDone bool) {
 // findChange returns the index of the first element after start that differs from it, or the length.
 func findChange[Element int32 | int64](elements []Element, start int) int {
 	first, index := elements[start], start+1
-	for index+4 <= len(elements) && [4]Element(elements[index:]) == [4]Element(elements[index-1:]) {
-		index += 4
+	for rest := elements[index:]; len(rest) >= 8; rest, index = rest[8:], index+8 {
+		if (rest[0]^first)|(rest[1]^first)|(rest[2]^first)|(rest[3]^first)|(rest[4]^first)|(rest[5]^first)|(rest[6]^first)|(rest[7]^first) != 0 {
+			break
+		}
 	}
 	for ; index < len(elements); index++ {
 		if elements[index] != first {

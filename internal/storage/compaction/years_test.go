@@ -33,6 +33,8 @@ type scenario struct {
 	appendsPerSecond float64
 	// erasureDeadline is zero without deletions.
 	duration, ttl, erasureDeadline time.Duration
+	// importedDuration is the history in each region's first file. With one, the whole duration is measured.
+	importedDuration time.Duration
 	// hasOneWindow gives the files no WindowTimestamp, as cluster version 3 does.
 	hasOneWindow bool
 }
@@ -92,7 +94,9 @@ func (r *agingRegion) replaceFiles(inputs Interval, span timeSpan, deletionTime 
 	}
 }
 
-func (r *agingRegion) isMeasured() bool { return r.now > epoch+r.duration-year }
+func (r *agingRegion) isMeasured() bool {
+	return r.now > epoch+r.duration-year || r.importedDuration > 0
+}
 
 func (r *agingRegion) sumDeletions(files []*pb.FileReference) Deletions {
 	deletions := Deletions{MaxAge: Policy{}.GetMaxDeletionAge(r.manifest.Schema)}
@@ -122,7 +126,13 @@ func (r *agingRegion) runPlan() bool {
 		if age := r.sumDeletions(inputs.ListFiles(r.manifest)).Age; age > 0 && !CompletesPurge(r.manifest, inputs) {
 			deletionTime = r.now - age
 		}
-		r.replaceFiles(inputs, timeSpan{r.spans[inputs.Start].start, r.spans[inputs.End-1].end}, deletionTime)
+		span := timeSpan{r.spans[inputs.Start].start, r.spans[inputs.End-1].end}
+		if cut := (Policy{}).SelectCutTimestamp(r.manifest, inputs, r.now.Microseconds(), span.start.Microseconds(), span.end.Microseconds()); cut != 0 && !r.hasOneWindow {
+			cutTime := time.Duration(cut) * time.Microsecond
+			r.replaceFiles(inputs, timeSpan{span.start, cutTime}, 0)
+			inputs, span.start = Interval{1, 1}, cutTime
+		}
+		r.replaceFiles(inputs, span, deletionTime)
 	}
 	return plan.Priority > 0
 }
@@ -154,6 +164,10 @@ func simulateYears(s scenario) (totals lastYear) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		schema := &pb.Schema{Families: []*pb.Family{{TtlMicroseconds: s.ttl.Microseconds()}}, ErasureDeadlineMicroseconds: s.erasureDeadline.Microseconds()}
 		r := agingRegion{scenario: s, totals: &totals, manifest: &pb.Manifest{RegionId: random.Uint64(), Schema: schema}, share: 1.0 / initialRegionCount}
+		if r.now = epoch; s.importedDuration > 0 {
+			r.replaceFiles(Interval{}, timeSpan{epoch - s.importedDuration, epoch}, 0)
+			totals.flushedBytes += r.getBytes(s.importedDuration) / r.share
+		}
 		for r.now = epoch + interval; r.now < epoch+s.duration; r.now += interval {
 			var deletionTime time.Duration
 			if s.erasureDeadline > 0 {
@@ -185,6 +199,8 @@ func TestCostOfAppendsDoesNotGrowWithTheStoredYears(t *testing.T) {
 		{"first year", scenario{duration: year}, 12},
 		{"seventh year", scenario{duration: 7 * year}, 12},
 		{"TTL of 5 years", scenario{duration: 7 * year, ttl: 5 * year}, 12},
+		// The cuts of an imported file are on top of its rows' usual writes.
+		{"five years after an import of five, TTL of 5 years", scenario{duration: 5 * year, ttl: 5 * year, importedDuration: 5 * year}, 13},
 		{"TTL, deletions, deadline of 90 days", scenario{duration: 7 * year, ttl: 5 * year, erasureDeadline: 90 * day}, 40},
 		{"TTL, deletions, deadline of a week", scenario{duration: 7 * year, ttl: 5 * year, erasureDeadline: 7 * day}, 0},
 		{"TTL of 5 years, one window", scenario{duration: 7 * year, ttl: 5 * year, hasOneWindow: true}, 0},

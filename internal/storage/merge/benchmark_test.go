@@ -179,6 +179,9 @@ func BenchmarkReadings(b *testing.B) {
 				})
 			}
 			measure("aggregate", column, daily, false)
+			if set.isUncached {
+				b.Run("first aggregate", func(b *testing.B) { files.measureFirstReads(b, column, daily) })
+			}
 			measure("count", &row.Selection{KeysOnly: true}, &aggregate.Query{}, false)
 			measure("scan", nil, nil, false)
 			measure("reverse", nil, nil, true)
@@ -195,6 +198,30 @@ func BenchmarkReadings(b *testing.B) {
 			files.permitsSeries = false
 		})
 	}
+}
+
+// measureFirstReads opens the files with a new identity for each pass. A full cache then admits no block, while it
+// copies those that a scan repeats.
+func (s *store) measureFirstReads(b *testing.B, selection *row.Selection, reduction *aggregate.Query) {
+	defer func(sources []merge.Source) { s.sources = sources }(s.sources)
+	blocks, page := blockcache.New(4<<20), new(row.PageBuilder)
+	readFiles := func() int {
+		s.sources = nil
+		for _, file := range slices.Backward(s.files) {
+			reader := file.Open(row.Range{}, blocks)
+			defer reader.Close()
+			s.sources = append(s.sources, reader)
+		}
+		return s.readPages(selection, reduction, false, page)
+	}
+	for range 2 {
+		readFiles()
+	}
+	start, rowCount := getCPUTime(b), 0
+	for b.Loop() {
+		rowCount += readFiles()
+	}
+	b.ReportMetric(float64(getCPUTime(b)-start)/float64(rowCount), "ns/row")
 }
 
 // measurePageDecoding reports the CPU time for each row that a client unpacks from the first page.
