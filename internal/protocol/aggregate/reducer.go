@@ -174,14 +174,14 @@ func (r *Reducer) findCell(column int) *cellInput {
 
 // ReduceRow implements row.Reducer.
 func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
-	if r.output = buffer; r.isFull || !r.admitRow(source.Key) {
-		return buffer
-	}
 	variable, isInSeries := r.parseSeriesKey(source.Key)
 	if isInSeries && r.gatherRow(source, variable) {
 		return buffer
 	}
 	r.reduceGatheredRows()
+	if r.output = buffer; r.isFull || !r.admitRow(source.Key) {
+		return buffer
+	}
 	if r.key = source.Key; !isInSeries {
 		if !r.readKey(source.Key) {
 			return buffer

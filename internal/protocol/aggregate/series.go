@@ -78,8 +78,8 @@ func (r *Reducer) parseSeriesKey(key []byte) (variable int64, isInSeries bool) {
 
 // gatherRow adds a row of the series to the batch, and reports whether it has.
 func (r *Reducer) gatherRow(source *row.Row, variable int64) bool {
-	s := &r.series
-	if s.gatheredCount == s.maxGatheredCount {
+	s, keys := &r.series, &r.keys
+	if s.gatheredCount == s.maxGatheredCount || r.isFull || !keys.isLocated || !keys.isInside || keys.hasPassed(source.Key, keys.boundary) {
 		return false
 	}
 	if len(r.cells) > 0 && r.Query == nil && string(source.Layout) != string(r.layout) {
@@ -123,6 +123,7 @@ func (r *Reducer) reduceGatheredRows() {
 		return
 	}
 	r.series.gatheredCount, r.ValidRowCount, r.batchRowCount, r.variables = 0, r.ValidRowCount-count, count, r.variables[:0]
+	r.work += count * keyWork
 	r.vectors = nil // The cells leave their block.
 	for _, cell := range r.cells {
 		cell.stored, cell.hasNumbers, cell.usesDictionary = &cell.gathered, true, false

@@ -390,6 +390,16 @@ var scanMutants = []mutant{
 		"storage/memtable", "Split",
 	},
 	{
+		"scan: series of a reducer, a gathered row precedes the key filter's boundary",
+		"protocol/aggregate/series.go", " || keys.hasPassed(source.Key, keys.boundary)", "",
+		"protocol/aggregate", "FuzzPlan",
+	},
+	{
+		"scan: series of a reducer, no skipped row is gathered",
+		"protocol/aggregate/series.go", " || !keys.isInside", "",
+		"protocol/aggregate", "FuzzPlan",
+	},
+	{
 		"a group does not retain the key of a seek",
 		"storage/merge/group.go", "key = slices.Clone(key)", "",
 		"storage/merge", "SeekingScanReadsEveryFileOfAGroup",
