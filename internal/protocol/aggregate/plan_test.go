@@ -92,6 +92,7 @@ func FuzzPlan(f *testing.F) {
 		{Select: Select{GroupKeys: []Operand{{Column: 3}, hour}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 2, Filter: filter}, {Function: FunctionMax, Column: 1}}}},
 		{Select: Select{Filter: filter, GroupKeys: []Operand{{Column: 1, Function: TimeBin, Stride: 7e9, IsLocal: true, TimeZone: "Europe/Berlin"}}, Aggregates: []Aggregate{{Function: FunctionMin, Column: 4}}}},
 		{Select: Select{Filter: &filter.Children[2], GroupKeys: []Operand{{Column: 4}, hour}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 2, Filter: &filter.Children[0]}}}},
+		{Select: Select{Aggregates: []Aggregate{{Function: FunctionCount, Column: 2}, {Function: FunctionSum, Column: 2}}}, Skip: skip},
 		{Query: &Query{Encoding: EncodingDecimal, Period: PeriodHour, TimeZone: "Europe/Berlin", IsIntervalEnd: true}, Skip: skip},
 	} {
 		plan.Schema = readings

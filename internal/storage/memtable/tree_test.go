@@ -127,6 +127,32 @@ func TestReadersMissNoKeyWhilePagesSplit(t *testing.T) {
 	}
 }
 
+// A split publishes the upper half before it replaces the full leaf, and the writer may be preempted between them.
+func TestScanRepeatsNoKeyOfALeafThatIsBeingSplit(t *testing.T) {
+	table, keys := newTestTable(), []string{}
+	putKey := func(key string) {
+		table.putCell(key, "q", "v")
+		keys = append(keys, key)
+	}
+	for index := range 5 * slotCount {
+		putKey(fmt.Sprintf("%03d", index))
+	}
+	var leaf, parent position
+	const prefix = "070#"
+	for table.rows.findLast(&table.arena, bound{key: []byte(prefix)}, &leaf, &parent); leaf.count < slotCount; leaf.page.loadOrder(&leaf.order) {
+		putKey(fmt.Sprint(prefix, leaf.count))
+	}
+	readPoint := table.retention.Now
+	table.putCell(prefix, "q", "v")
+	parent.page.getChild(parent.slots[parent.rank]).Store(leaf.page)
+	slices.Sort(keys)
+	for _, maxCount := range []int{1000, 1001} {
+		for _, isReverse := range []bool{false, true} {
+			require.Equal(t, selectKeys(keys, "", isReverse, maxCount), listKeys(&table.Memtable, readPoint, "", isReverse, maxCount))
+		}
+	}
+}
+
 // BenchmarkManyMemtables spreads readings over as many memtables as a server has, which exceed every cache.
 func BenchmarkManyMemtables(b *testing.B) {
 	const tableCount, meterCount, rowCount = 133, 3760, 2_500_000

@@ -3,6 +3,7 @@ package merge_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +82,36 @@ func TestCorrectedRunMatchesModel(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The blocks of the three meters have different columns or timestamps, and more records than one run may add to a page.
+func TestCorrectionsOfLongSeriesMatchModel(t *testing.T) {
+	const meterCount, readingCount = 3, 2500
+	files, random := newStore(t, &pb.Family{Name: "one", MaxVersions: 1}), rand.New(rand.NewPCG(1, 2))
+	g := seriesGenerator{t: t, files: files, expected: model.NewTable(files.retention.Schema), keyFormat: 7, firstSeconds: firstReadingSeconds, stepSeconds: 900}
+	files.selectsBestCodec, files.blockBytes = true, 16<<10
+	keyPrefix := strings.Repeat("k", 200)
+	newCell := func(qualifier string, timestamp int64) row.Operation {
+		return newSetCell("one", qualifier, timestamp, fmt.Sprintf("1000000000%06d", random.IntN(1000)))
+	}
+	for index := range meterCount * readingCount {
+		meter := index / readingCount
+		cells := []row.Operation{newCell("a", 500), newCell("b", 500), newCell("c", 500+int64(meter/2))}
+		g.mutateRow(keyPrefix+g.formatKey(meter, index%readingCount), cells[min(meter, 1):]...)
+	}
+	g.finishSource()
+	for index := 1; index < meterCount*readingCount; index += 1 + random.IntN(2) + 9*random.IntN(2) {
+		g.mutateRow(keyPrefix+g.formatKey(index/readingCount, index%readingCount)+strings.Repeat("!", index%499/498), newCell("b", 700), newCell("c", 700))
+	}
+	g.finishSource()
+	for _, files.permitsSeries = range []bool{false, true} {
+		compareScan(t, files, g.expected, row.Range{}, false, merge.Limits{Bytes: 1 << 20}, &row.Selection{})
+	}
+	var expectedRows []string
+	for _, expectedRow := range g.expected.Scan(row.Range{}, &row.Selection{}) {
+		expectedRows = append(expectedRows, formatValues(expectedRow.Key, expectedRow.Cells))
+	}
+	reducer := rangeReducer{ranges: []row.Range{{}}}
+	files.scanRanges(&reducer, row.Range{}, merge.Limits{}, &row.Selection{})
+	require.Equal(t, expectedRows, reducer.rows)
 }

@@ -76,7 +76,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, a block with an expired cell is judged by row",
-		"storage/merge/block_cursor.go", "isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]", "",
+		"storage/merge/block_cursor.go", "isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]", "_ = position",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -307,12 +307,12 @@ var scanMutants = []mutant{
 	{
 		"scan: correction, in a page its row has one timestamp",
 		"storage/merge/corrections.go", " || current.hasSeveralTimestamps(index))", ")",
-		"storage/merge", "CorrectedRun",
+		"storage/merge", "CorrectionsOfLongSeries",
 	},
 	{
-		"scan: correction, its entry is passed only with its row",
-		"storage/merge/block_run.go", "r.correctedIndexes, index)", "r.correctedIndexes, index+1)",
-		"storage/merge", "CorrectedRun",
+		"scan: correction, its entry is passed with its row",
+		"storage/merge/block_run.go", "r.correctedIndexes, index)", "r.correctedIndexes, index-1)",
+		"storage/merge", "CorrectionsOfLongSeries",
 	},
 	{
 		"scan: stored block, it has no correction",
@@ -362,7 +362,7 @@ var scanMutants = []mutant{
 	{
 		"scan: correction, it is planned again for another block",
 		"storage/merge/block_cursor.go", "0, b.correction.layout[:0]", "0, b.correction.layout",
-		"storage/merge", "CorrectedRun",
+		"storage/merge", "CorrectionsOfLongSeries",
 	},
 	{
 		"scan: short run, it ends before a key of another source",
