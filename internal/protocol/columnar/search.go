@@ -103,6 +103,8 @@ func (k *Keys) Search(key []byte) (index int, isFound bool) {
 		order, rest := k.comparePrefix(middle, &prefix)
 		if order == 0 {
 			suffix.parseText(k.getFormat(middle), rest)
+		} else if order < 0 && middle == k.runCount-1 { // A skip scan mostly searches a block for a key after it.
+			return k.count, false
 		}
 		if order < 0 || order == 0 && !suffix.isBelow(k.origin+k.unit*k.getFirstTick(middle, k.getRunStart(middle))) {
 			low = middle

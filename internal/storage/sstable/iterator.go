@@ -40,12 +40,13 @@ type iterator struct {
 	// step is 1, or -1 in reverse.
 	step int
 
-	partitionPosition int
-	partition         partition
-	blockPosition     int
-	block             dataBlock
-	position          int
-	delta             row.Delta
+	// partition is that at loadedPartitionPosition, unless it is empty.
+	partitionPosition, loadedPartitionPosition int
+	partition                                  partition
+	blockPosition                              int
+	block                                      dataBlock
+	position                                   int
+	delta                                      row.Delta
 	// batch has the rows [batchStart, batchEnd) of block: all of a row block, or a window
 	// of a columnar one. The next window has up to windowRowCount rows.
 	batch                merge.Batch
@@ -357,6 +358,10 @@ func (i *iterator) prefetchLookup() {
 }
 
 func (i *iterator) loadPartition() error {
+	if i.partition.count > 0 && i.loadedPartitionPosition == i.partitionPosition {
+		return nil
+	}
+	i.loadedPartitionPosition, i.partition.count = i.partitionPosition, 0
 	return i.reader.loadPartition(i.file, i.partitionPosition, i.request.Access, i.request.MayBlock, &i.partition)
 }
 

@@ -58,6 +58,9 @@ type partition struct {
 	keyEnds, runs []byte
 	timestamps    []byte
 	flags         byte
+	// keys is the view of runs if hasKeys is set. A skip scan searches it for each meter.
+	keys    columnar.Keys
+	hasKeys bool
 }
 
 func (p *partition) hasRuns() bool { return p.flags&partitionHasRuns != 0 }
@@ -94,7 +97,7 @@ func (p *partition) resetPayload(payload []byte) {
 	} else {
 		p.restarts, p.separators = payload[timestampEnd:arrayEnd], payload[arrayEnd:filterStart]
 	}
-	p.filter = payload[filterStart:]
+	p.filter, p.hasKeys = payload[filterStart:], false
 }
 
 var errMalformedPartition = fmt.Errorf("partition is malformed: %w", ErrCorrupt)
@@ -149,9 +152,10 @@ func (p *partition) validateRuns() error {
 // whether that is key. With prefersPrevious the block is that of the key before it: a series often ends
 // with its block, and the search for its newest row would load the next one too.
 func (p *partition) searchRuns(key []byte, prefersPrevious bool) (position, rowIndex int, isFound bool) {
-	var keys columnar.Keys
-	_ = keys.Reset(p.runs) // validateRuns has accepted them.
-	rowIndex, isFound = keys.Search(key)
+	if !p.hasKeys {
+		_, p.hasKeys = p.keys.Reset(p.runs), true // validateRuns has accepted them.
+	}
+	rowIndex, isFound = p.keys.Search(key)
 	minEnd := rowIndex + 1
 	if prefersPrevious {
 		minEnd--
