@@ -18,33 +18,50 @@ const (
 	hugePageBytes = 2 << 20
 	// lookaheadDivisor is the ratio of the heap to the memory that is populated beyond it.
 	lookaheadDivisor  = 8
-	maxLookaheadBytes = 32 << 20
+	maxLookaheadBytes = 128 << 20
+	// The heap does not grow by minLeadBytes while one page is populated.
+	minLeadBytes = 2 * hugePageBytes
 )
 
-// UseHugePages gives the next sizeBytes of the heap huge pages, which shorten the page walk
-// of nearly every cache miss. Until ctx ends it populates them ahead of the heap's growth,
-// because a hypervisor takes milliseconds to supply one. See journal/dense-request-cost.md.
-func UseHugePages(ctx context.Context, sizeBytes int) {
+// UseHugePages gives the next sizeBytes of the heap huge pages, which shorten the page walk of nearly every cache
+// miss. It populates initialBytes, and until ctx ends the rest ahead of the heap's growth. A hypervisor takes milliseconds
+// to supply a huge page, so no allocation may fault one in: what the heap reaches first has small pages. See journal/collections.md.
+func UseHugePages(ctx context.Context, sizeBytes, initialBytes int) {
 	if !canUseHugePages() {
 		return
 	}
 	next, end := reserveHeapRange(sizeBytes)
 	debug.FreeOSMemory()
 	start := next - getHeapBytes()
-	advisePages(next, end-next, unix.MADV_HUGEPAGE)
+	for initialEnd := min(next+uintptr(initialBytes), end); next < initialEnd; next += hugePageBytes {
+		populateHugePage(next)
+	}
 	go func() {
 		for interval := idleSampleInterval; next < end && clock.WaitForTick(ctx, interval); {
-			heapBytes := getHeapBytes()
-			interval = idleSampleInterval
-			for ; next < min(start+heapBytes+min(heapBytes/lookaheadDivisor, maxLookaheadBytes), end); next += hugePageBytes {
-				interval = sampleInterval // After a failover, the heap grows by several lookaheads a second.
-				advisePages(next, hugePageBytes, unix.MADV_POPULATE_WRITE)
-				// The page stays huge. But what the runtime releases of it must stay released,
-				// or the resident memory would exceed the limit.
-				advisePages(next, hugePageBytes, unix.MADV_NOHUGEPAGE)
+			for interval = idleSampleInterval; ; next += hugePageBytes {
+				heapBytes := getHeapBytes()
+				next = max(next, alignToHugePage(start+heapBytes+minLeadBytes))
+				if next >= min(start+heapBytes+min(heapBytes/lookaheadDivisor, maxLookaheadBytes), end) {
+					break
+				}
+				interval = sampleInterval // After a failover, the heap grows by a lookahead a second.
+				populateHugePage(next)
 			}
 		}
 	}()
+}
+
+// populateHugePage withdraws its advice, and the page stays huge. What the runtime releases of it must
+// stay released, or the resident memory would exceed the limit.
+func populateHugePage(address uintptr) {
+	// No advice changes the content. After a failure the pages are small, or populated later.
+	for _, advice := range [...]uintptr{unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_NOHUGEPAGE} {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, advice)
+	}
+}
+
+func alignToHugePage(address uintptr) uintptr {
+	return (address + hugePageBytes - 1) &^ (hugePageBytes - 1)
 }
 
 // canUseHugePages reports whether the kernel leaves the page size to the process, and does
@@ -62,12 +79,7 @@ func reserveHeapRange(sizeBytes int) (start, end uintptr) {
 	object.Grow(sizeBytes)
 	object.WriteByte(0)
 	address := uintptr(unsafe.Pointer(unsafe.StringData(object.String())))
-	return (address + hugePageBytes - 1) &^ (hugePageBytes - 1), (address + uintptr(sizeBytes)) &^ (hugePageBytes - 1)
-}
-
-// advisePages changes no content. After a failure the pages are small, or populated later.
-func advisePages(address, sizeBytes, advice uintptr) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, sizeBytes, advice)
+	return alignToHugePage(address), (address + uintptr(sizeBytes)) &^ (hugePageBytes - 1)
 }
 
 // getHeapBytes returns the part of the heap that is not released to the kernel.

@@ -40,10 +40,16 @@ func TestHugePagesArePopulatedOnlyNearTheHeap(t *testing.T) {
 	if !canUseHugePages() {
 		t.Skip("the kernel does not leave the page size to the process")
 	}
-	UseHugePages(t.Context(), rangeBytes)
+	UseHugePages(t.Context(), rangeBytes, 0)
 	initialBytes := getResidentBytes()
-	object := make([]byte, objectBytes)
-	require.Eventually(t, func() bool { return getResidentBytes() > initialBytes+objectBytes+hugePageBytes }, time.Minute, 10*time.Millisecond)
-	require.Less(t, getResidentBytes(), initialBytes+rangeBytes/2)
-	runtime.KeepAlive(object)
+	object := make([]byte, 2*objectBytes)
+	require.Eventually(t, func() bool { return getResidentBytes() > initialBytes+objectBytes/lookaheadDivisor }, time.Minute, 10*time.Millisecond)
+	require.Less(t, getResidentBytes(), initialBytes+objectBytes)
+
+	// A fault outside the page that is being populated gets a small page.
+	initialBytes = getResidentBytes()
+	for offset := 0; offset < len(object); offset += hugePageBytes {
+		object[offset] = 1
+	}
+	require.Less(t, getResidentBytes(), initialBytes+objectBytes)
 }

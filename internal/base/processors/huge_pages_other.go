@@ -5,4 +5,4 @@ package processors
 import "context"
 
 // UseHugePages does nothing: only Linux has transparent huge pages.
-func UseHugePages(context.Context, int) {}
+func UseHugePages(context.Context, int, int) {}

@@ -66,7 +66,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	processors.UseHugePages(ctx, int(budget.getHugePageBytes()))
+	processors.UseHugePages(ctx, int(budget.getHugePageBytes()), 0)
 	// Every port opens before the server joins, which fences a running server of the same name.
 	httpServer, err := process.startHTTPServer()
 	if err != nil {

@@ -35,12 +35,12 @@ func prepareHeap(ctx context.Context, isRemote bool) {
 	if availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
 		minBytes = min(minBytes, int64(availableBytes/4))
 	}
-	processors.UseHugePages(ctx, 2*int(minBytes))
+	processors.UseHugePages(ctx, 2*int(minBytes), int(min(minBytes, minLocalMemoryBytes)))
 	collectOnGrowthOnly(minBytes)
 	if isRemote {
 		go collectAheadOfLimit(ctx)
 	}
-	// A hypervisor takes milliseconds to supply a huge page. The trial reuses this garbage.
+	// A hypervisor is slow to supply small pages too. The trial reuses this garbage.
 	garbage := make([]byte, min(populatedBytes, minBytes))
 	for index := 0; index < len(garbage); index += os.Getpagesize() {
 		garbage[index] = 1
