@@ -28,15 +28,15 @@ var errWouldBlock = errors.New("an inline call needs a lookup")
 // inlineStarters has method names as keys. A starter that reports false has left the call to its handler.
 var inlineStarters = map[string]func(*admittedStream) (isStarted bool){"ReadRows": startInlineRead, "MutateRow": startInlineWrite}
 
-// tryReceive is RecvMsg for a small request that has arrived, if memory is available. RecvMsg may still follow.
-func (s *admittedStream) tryReceive(request proto.Message) bool {
-	encoded, isAvailable := s.PeekRequest()
-	return isAvailable && len(encoded) < minBulkRequestBytes && s.memory.TryResize(assumeRequestBytes(len(encoded))) && proto.Unmarshal(encoded, request) == nil
+// peekSmallRequest returns a small request that has arrived, if its memory is available. RecvMsg may still follow.
+func (s *admittedStream) peekSmallRequest() (encoded []byte, isAvailable bool) {
+	encoded, isAvailable = s.PeekRequest()
+	return encoded, isAvailable && len(encoded) < minBulkRequestBytes && s.memory.TryResize(assumeRequestBytes(len(encoded)))
 }
 
 func startInlineRead(call *admittedStream) (isStarted bool) {
 	ctx, request := call.ctx, new(bigtablepb.ReadRowsRequest)
-	if !call.tryReceive(request) {
+	if encoded, isAvailable := call.peekSmallRequest(); !isAvailable || proto.Unmarshal(encoded, request) != nil {
 		return false
 	}
 	r, err := call.server.newRowReader(ctx, request)
@@ -85,11 +85,14 @@ func (r *rowReader) sendFetchedRow(ctx context.Context, stored client.Row) error
 	return r.sendRow(ctx, stored)
 }
 
-// startInlineWrite takes both attempts of a call with a cookie.
+// startInlineWrite takes both attempts of a call that sets cells with a cookie.
 func startInlineWrite(call *admittedStream) (isStarted bool) {
-	s, request := call.server, new(bigtablepb.MutateRowRequest)
-	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline && time.Until(deadline) < minInlineWriteTimeout ||
-		!hasCookie(call.ctx) && !supportsCookies(call.ctx) || !call.tryReceive(request) {
+	encoded, isAvailable := call.peekSmallRequest()
+	if deadline, hasDeadline := call.ctx.Deadline(); !isAvailable || hasDeadline && time.Until(deadline) < minInlineWriteTimeout {
+		return false
+	}
+	s, request := call.server, decodeSetCells(encoded)
+	if request == nil {
 		return false
 	}
 	sources := []rowWrite{request}
@@ -103,7 +106,7 @@ func startInlineWrite(call *admittedStream) (isStarted bool) {
 		return true
 	}
 	ids, idErr := current.listRequestIDs(sources)
-	if err != nil || idErr != nil || hasToken(request) {
+	if err != nil || idErr != nil {
 		return false
 	}
 	writes := []entryWrite{{source: request, cookieID: ids[0], cookieTableID: current.tableID}}
