@@ -35,7 +35,7 @@ func (b *binder) bindUntypedQuery(s *scope, statement ast.Node) (query relation)
 	defer b.enterLevel()()
 	tree, isSelect := statement.(*ast.SelectStmt)
 	if !isSelect {
-		panic(value.Errorf(value.FeatureNotSupported, "this statement is not supported: SQL is read-only, with SELECT, EXPLAIN, SET, SHOW, COPY TO, cursors and transactions"))
+		panic(value.Errorf(value.FeatureNotSupported, "this statement is not supported: SQL is read-only, with SELECT, EXPLAIN, SET, SHOW and transaction commands"))
 	}
 	refuseIf(tree.IntoClause != nil || len(getItems(tree.LockingClause)) > 0, "SELECT with INTO or FOR UPDATE")
 	refuseIf(tree.LimitOption == ast.LIMIT_OPTION_WITH_TIES, "FETCH WITH TIES")
