@@ -157,6 +157,7 @@ func (s *Store) readReplica(ctx context.Context, serverID uint64, id fileID, buf
 			return fmt.Errorf("server %d returned %d bytes, expected %d", serverID, len(response.Data), len(chunk))
 		}
 		offset += uint64(copy(chunk, response.Data))
+		recycleChunk(response.Data)
 	}
 	return nil
 }

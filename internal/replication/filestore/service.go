@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -22,9 +23,28 @@ var (
 // Register serves the store to its peers.
 func (s *Store) Register(server *rpc.Server) {
 	writeChunk.registerHandler(s, server)
-	readChunk.registerHandler(s, server)
+	recycling := readChunk
+	recycling.remote.Recycle = func(_ *pb.ReadChunkRequest, response *pb.ReadChunkResponse) { recycleChunk(response.Data) }
+	recycling.registerHandler(s, server)
 	checkCopies.registerHandler(s, server)
 	listCommitIntents.registerHandler(s, server)
+}
+
+// chunkPool saves a repair the garbage of all its bytes, whose collections would delay reads.
+var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
+func allocateChunk(length int) []byte {
+	if length == chunkBytes {
+		return chunkPool.Get().(*[chunkBytes]byte)[:]
+	}
+	return make([]byte, length)
+}
+
+// recycleChunk follows the last use of data.
+func recycleChunk(data []byte) {
+	if len(data) == chunkBytes {
+		chunkPool.Put((*[chunkBytes]byte)(data))
+	}
 }
 
 func checkChunkLength(length int) error {
@@ -105,7 +125,7 @@ func (s *Store) serveReadChunk(_ context.Context, request *pb.ReadChunkRequest) 
 	if err := checkChunkLength(int(request.Length)); err != nil {
 		return nil, err
 	}
-	data := make([]byte, request.Length)
+	data := allocateChunk(int(request.Length))
 	if err := s.disk.readCopy(getFileID(request.File), data, int64(request.Offset)); isMissingOrShort(err) {
 		s.requireSizeCheck(getFileID(request.File))
 		return nil, rpc.Errorf(rpc.CodeNotFound, "%w", err)
