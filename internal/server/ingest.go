@@ -99,7 +99,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 		return
 	}
 	defer s.server.beginBurst()() // Paced uploads wake at one timer tick, and would occupy both calm processors.
-	started := &upload{ingestion: ingestion, emptyExpiry: time.After(emptyUploadTimeout)}
+	started := &upload{server: s.server, ingestion: ingestion, emptyExpiry: time.After(emptyUploadTimeout)}
 	closeSession := s.uploads.openSession(sessionKey{owned, ingestion.UploadID}, &started.session)
 	reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: ingestion.UploadID, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey}
 	reply.Reason = string(binary.AppendVarint(nil, ingestion.ClockRepairMark))
@@ -124,6 +124,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 	if err == nil {
 		err = ingestion.Commit(started.current.request.ID, started.current.request.DeletedRanges)
 	}
+	started.slot.releaseSlot()
 	unregister()
 	ingestion.Release()
 	closeSession()
@@ -149,7 +150,10 @@ func sendFinalReply(last *uploadStep, owned *ownedRegion, err error, horizon int
 // answered when its rows are consumed. Those of the current step shrink as they are read.
 type upload struct {
 	session[clientrpc.IngestRequest]
+	server    *Server
 	ingestion *region.Ingestion
+	// slot is nil, or that of the current step.
+	slot      *batchSlot
 	lastIndex uint64
 	// emptyExpiry is nil after the second step.
 	emptyExpiry <-chan time.Time
@@ -186,6 +190,7 @@ func (u *upload) ReadMutation() (_ *row.Mutation, err error) {
 
 // receiveStep answers the current step and waits for another, or for emptyExpiry.
 func (u *upload) receiveStep() error {
+	u.slot.releaseSlot()
 	if u.current != nil {
 		reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, Timestamp: u.ingestion.AdvanceReceiptTimestamp()}
 		if u.ingestion.ShouldCommit() {
@@ -214,5 +219,10 @@ func (u *upload) receiveStep() error {
 	default:
 		return fmt.Errorf("upload step has index=%d, expected %d: %w", index, u.lastIndex+1, row.ErrInvalid)
 	}
-	return u.ingestion.ReserveBuffers()
+	err := u.ingestion.ReserveBuffers()
+	if err == nil && u.server.background.HasReads() {
+		u.server.uploadLimiter.Acquire()
+		u.slot = newBatchSlot(u.server.uploadLimiter)
+	}
+	return err
 }

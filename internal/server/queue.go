@@ -106,8 +106,13 @@ func (s *Server) acquireBatchSlot(limiter *processors.Limiter, from *caller) err
 			return err
 		}
 	}
-	from.batchSlot = &batchSlot{limiter, time.AfterFunc(maxBatchSlotDuration, limiter.Release)}
+	from.batchSlot = newBatchSlot(limiter)
 	return nil
+}
+
+// newBatchSlot follows the acquisition of a slot of limiter.
+func newBatchSlot(limiter *processors.Limiter) *batchSlot {
+	return &batchSlot{limiter, time.AfterFunc(maxBatchSlotDuration, limiter.Release)}
 }
 
 // releaseSlot accepts a nil receiver, and repeated calls.

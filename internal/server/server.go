@@ -137,7 +137,9 @@ type Server struct {
 	consumers consumerRegistry
 	// Scans may wait for a file while they hold a slot, so replays have their own limiter.
 	scanLimiter, batchLimiter, readBatchLimiter, replayLimiter *processors.Limiter
-	saturation                                                 saturationMeter
+	// uploadLimiter admits the steps of uploads while there are reads. The background budget bounds only their mean rate.
+	uploadLimiter *processors.Limiter
+	saturation    saturationMeter
 	// shortPageSlots is a semaphore for the pages that bypass scanLimiter.
 	shortPageSlots     chan struct{}
 	usage              usage.Ledger

@@ -59,6 +59,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		scanLimiter:          processors.NewLimiter(),
 		batchLimiter:         processors.NewLimiter(),
 		readBatchLimiter:     processors.NewWideLimiter(),
+		uploadLimiter:        processors.NewNarrowLimiter(),
 		replayLimiter:        processors.NewLimiter(),
 	}
 	if err := s.startComponents(ctx); err != nil {

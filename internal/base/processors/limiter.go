@@ -28,6 +28,9 @@ func NewLimiter() *Limiter { return &Limiter{} }
 // NewWideLimiter returns an idle limiter for three quarters of the processors.
 func NewWideLimiter() *Limiter { return &Limiter{extraQuarterCount: 1} }
 
+// NewNarrowLimiter returns an idle limiter for a quarter of the processors.
+func NewNarrowLimiter() *Limiter { return &Limiter{extraQuarterCount: -1} }
+
 // Acquire waits for a slot. keys are those of admission.Queue.AddWaiter.
 func (l *Limiter) Acquire(keys ...any) {
 	_ = l.AcquireInTime(context.Background(), admission.Terms{}, keys...) // It fails only with a timeout or a context.
