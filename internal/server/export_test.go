@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 )
@@ -16,3 +17,9 @@ func (s *Server) GetShortPageSlots() chan struct{} { return s.shortPageSlots }
 
 // GetBatchLimiter returns the limiter of batches.
 func (s *Server) GetBatchLimiter() *processors.Limiter { return s.batchLimiter }
+
+// GetUploadLimiter returns the limiter of the steps of uploads.
+func (s *Server) GetUploadLimiter() *processors.Limiter { return s.uploadLimiter }
+
+// GetBudget returns the memory for requests.
+func (s *Server) GetBudget() *admission.Budget { return s.config.Budget }

@@ -14,7 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -166,5 +169,23 @@ func TestExpiredBatchDoesNotApplyLater(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		synctest.Wait()
 		require.Empty(t, f.scanTable())
+	})
+}
+
+func TestQueuedReadThatHasExpiredDoesNotRun(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.putRows(1, string(make([]byte, 1<<20)))
+		owner := f.findOwner("row000")
+		for pool := &f.Servers[owner].GetBudget().Work; ; {
+			memory := pool.NewReservation()
+			if !memory.TryResize(1 << 20) {
+				break
+			}
+			time.AfterFunc(time.Second, memory.Release)
+		}
+		request, results := clientrpc.GetRequest{Target: f.newTarget("row000")}, make(chan error, 1)
+		terms := rpc.Terms{Terms: admission.Terms{Timeout: 500 * time.Millisecond}}
+		f.connectToServer(owner).SendWithTerms(rpc.MethodGet, terms, request.Append(nil), func(_ []byte, err error) { results <- err })
+		require.True(t, rpc.IsShed(<-results))
 	})
 }

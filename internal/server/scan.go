@@ -94,9 +94,6 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 	if len(reply) == 0 { // Otherwise the page is an outcome of a batch.
 		reply = r.borrowLargeBuffer()
 	}
-	if err := r.memory.CheckCanceled(); err != nil {
-		return reply, err
-	}
 	trailer, err := r.scanRows(&view, reply, request, request.MaxRows)
 	if r.reducer == nil && !r.from.terms.HasBegun {
 		hasLongScans.Store(!trailer.IsEnd || trailer.RowCount >= maxShortPageRows)

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"runtime"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -57,7 +56,7 @@ func (c *Combiner) finishWideRow(key []byte, memory *admission.Reservation) (*ro
 		if err := checkRowSize(key, size, memory); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(memory.CheckCanceled(), memory.Charge(builderOverhead*(size-chargedBytes))); err != nil {
+		if err := memory.Charge(builderOverhead * (size - chargedBytes)); err != nil {
 			return nil, err
 		}
 		if c.queue.isEmpty() {
