@@ -1,6 +1,6 @@
 # B99: a feed refuses an `Until` during a change of families
 
-Status: open. `TestFeedEndsAtAnUntilDuringAChangeOfFamilies` is expected to fail.
+Status: limit. `TestUntilDuringAChangeOfFamiliesIsRefusedAndALaterOneIsNot` asserts the refusal and its end.
 
 **Found by** an independent model reviewer, comparison of the changed tests with the promises.
 

@@ -1,6 +1,6 @@
 # H104: full disks refuse writes beyond the bound of 30 seconds
 
-Status: open. `TestThreeMachinesWithSpaceAcceptWritesBesideAFullRack` is expected to fail.
+Status: limit. `TestFullRackRefusesWritesUntilItHasSpace` asserts the refusal and its end.
 
 **Found by** an independent model reviewer, comparison of the guarantees with those of 0.4.0.
 

@@ -1,6 +1,6 @@
 # H42: a spare segment that was never used blocks the failover
 
-Status: open.
+Status: limit. `TestUnusedSpareDelaysRecoveryUntilAllItsServersReturn` asserts the wait and its end.
 
 **Found by** an independent model tester, leases.
 

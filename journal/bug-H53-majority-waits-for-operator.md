@@ -1,6 +1,6 @@
 # H53: after restarts with an absent machine, a majority waits for an operator
 
-Status: open. All six waits remain, because ending them can lose acknowledged writes.
+Status: limit. All six waits remain, because ending them can lose acknowledged writes. `TestRestartedMajorityWaitsUntilTheAbsentCoordinatorReturns` asserts one and its end, and `TestDeclarationStartsFromAMajority` the end by `declare-gone`.
 
 **Found by** an independent model tester, coordinators.
 

@@ -1,6 +1,6 @@
 # K15: above 13 servers, the search for a relay had no bound
 
-Status: open. The only relay among 1,000 servers is now found within 30 s. A path that needs two particular servers is still found only by chance. If few of N servers reach any coordinator, the others need up to N/12 searches.
+Status: limit. The only relay among 1,000 servers is now found within 30 s. A path that needs two particular servers is still found only by chance. If few of N servers reach any coordinator, the others need up to N/12 searches.
 
 **Found by** a model review of the journal.
 
@@ -10,7 +10,7 @@ Status: open. The only relay among 1,000 servers is now found within 30 s. A pat
 
 **Fix.** Successive searches try every server before they repeat one, and also the relays of another link. After its second failed search, a node tries all servers, 128 every 1.5 s. It does so once for each failure and for one link at a time, and stops when the peer answers or is fenced. For a coordinator, only a node that has reached no relay does so. The longest of 30 in-memory runs with 1,000 servers took 20.3 s.
 
-**Tests.** `TestSuccessiveSearchesTryEveryServer`, `TestOnlyRelayOfALargeClusterIsFoundWithinThirtySeconds`, `TestNodeThatReachesOneServerOfALargeClusterFindsAllItsPeers`, `TestSilentPeerCausesAtMostOnePassOverAllServers`. `TestOnlyLinkBetweenTwoLargeGroupsIsFoundWithinThirtySeconds` is expected to fail.
+**Tests.** `TestSuccessiveSearchesTryEveryServer`, `TestOnlyRelayOfALargeClusterIsFoundWithinThirtySeconds`, `TestNodeThatReachesOneServerOfALargeClusterFindsAllItsPeers`, `TestSilentPeerCausesAtMostOnePassOverAllServers`. `TestCallsBetweenTwoLargeGroupsWithOneLinkWaitUntilTheNetworkHeals` asserts the remaining wait and its end.
 
 **Cost.** If a server is silent for about 8 s and is not fenced, as without a coordinator majority, each of its peers makes one connection to every server.
 

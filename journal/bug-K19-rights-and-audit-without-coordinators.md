@@ -1,6 +1,6 @@
 # K19: cut-off servers block changes of rights, and can lose audit records
 
-Status: open. The losses of audit records are fixed. Changes of rights still wait, for which no fix exists.
+Status: limit. The losses of audit records are fixed. Changes of rights still wait, for which no fix exists.
 
 **Found by** a model review of the journal.
 
@@ -12,4 +12,4 @@ Status: open. The losses of audit records are fixed. Changes of rights still wai
 
 **No fix for the wait.** The group cannot distinguish its isolation from the loss of the coordinators' majority, during which reads and writes must go on. No message reaches it, so it keeps the old rights. A change of rights must be enforced when it returns, so it cannot return.
 
-**Test.** `TestDeletionSummaryIsResentAfterALeaderFailsToStoreIt`, `TestRangeDeletionWithoutALeaderIsAuditedAfterACrash`. `TestChangeOfRightsCompletesWhileAGroupOfServersIsCutOff` is expected to fail.
+**Test.** `TestDeletionSummaryIsResentAfterALeaderFailsToStoreIt`, `TestRangeDeletionWithoutALeaderIsAuditedAfterACrash`. `TestChangeOfRightsWaitsUntilACutOffGroupOfServersIsReachable` asserts the wait and its end.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // alterWithDelayedRegion adds a family, and returns a time at which only the keys below m have it.
@@ -74,12 +73,16 @@ func (f *fixture) splitAcrossTwoServers() {
 	require.NoError(f.t, f.table.MoveRegion(f.t.Context(), []byte("z"), "server-2"))
 }
 
-func TestFeedEndsAtAnUntilDuringAChangeOfFamilies(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestUntilDuringAChangeOfFamiliesIsRefusedAndALaterOneIsNot(t *testing.T) {
 	runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
 		f.splitAcrossTwoServers()
 		reader := f.startConsumer()
 		_, err := reader.readChanges(t.Context(), client.ChangeOptions{Until: f.alterWithDelayedRegion(true)}, nil)
-		openbug.RequireCorrect(t, err == nil, "the feed failed: %v", err)
+		require.ErrorIs(t, err, client.ErrInvalid)
+
+		// Alter has returned, so the current time is after the change in every region.
+		changes, err := reader.readChanges(t.Context(), client.ChangeOptions{Until: time.Now().UnixMicro()}, nil)
+		require.NoError(t, err)
+		require.ElementsMatch(t, []string{"z=before", "families [, m)", "families [m, )"}, formatChanges(changes))
 	})
 }

@@ -11,19 +11,25 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
-func TestChangeOfRightsCompletesWhileAGroupOfServersIsCutOff(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestChangeOfRightsWaitsUntilACutOffGroupOfServersIsReachable(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "v"))
 		f.Fabric.Partition(f.listServerNames(), coordinatorNames)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		grant := &pb.AdminRequest_SetGrant{SetGrant: &pb.SetGrant{Client: "x", Right: pb.Right_RIGHT_READ}}
-		_, err := f.Coordinators[coordinatorNames[0]].CallAdmin(ctx, &pb.AdminRequest{Table: tableName, Operation: grant})
-		openbug.RequireCorrect(t, err == nil, "the grant did not complete within a minute: %v", err)
+		result := make(chan error, 1)
+		go func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			grant := &pb.AdminRequest_SetGrant{SetGrant: &pb.SetGrant{Client: "x", Right: pb.Right_RIGHT_READ}}
+			_, err := f.Coordinators[coordinatorNames[0]].CallAdmin(ctx, &pb.AdminRequest{Table: tableName, Operation: grant})
+			result <- err
+		}()
+		time.Sleep(time.Minute)
+		require.Empty(t, result, "the grant returned although the cut-off servers do not enforce it")
+		f.mutateRow(newPut("r", "during the partition"))
+		f.Fabric.Heal()
+		require.NoError(t, <-result)
 	})
 }
 

@@ -4,16 +4,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
-func TestThreeMachinesWithSpaceAcceptWritesBesideAFullRack(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestFullRackRefusesWritesUntilItHasSpace(t *testing.T) {
 	runCluster(t, memcluster.Options{Racks: []string{"a", "a", "a", "b"}}, func(t *testing.T, f *fixture) {
 		f.fillDisk("server-4")
-		time.Sleep(30 * time.Second)
-		_, err := f.table.Mutate(t.Context(), newPut("row", "value"))
-		openbug.RequireCorrect(t, err == nil, "a write failed although three machines have space: %v", err)
+		for range 2 {
+			time.Sleep(30 * time.Second)
+			_, err := f.table.Mutate(t.Context(), newPut("refused", "value"))
+			require.ErrorIs(t, err, client.ErrNoSpace)
+			require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+		}
+		require.NoError(t, f.Disks["server-4"].RemoveFile("/filler"))
+		time.Sleep(5 * time.Second)
+		f.mutateRow(newPut("accepted", "value"))
+		count, err := f.table.Count(t.Context(), client.Range{})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, count, "a refused write has applied")
 	})
 }

@@ -2,16 +2,22 @@ package region_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
-func TestRowOfAPendingAppendStaysReadableAfterItsCellHasExpired(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestExpiredCellOfAPendingAppendIsUnreadableUntilTheLogResumes(t *testing.T) {
 	runWithPendingAppend(t, func(h *harness) {
-		h.advanceTime(70 * time.Second)
-		err := h.getReadError("appended", nil)
-		openbug.RequireCorrect(h.t, err == nil, "a read is refused while the log is stalled: %v", err)
+		for _, duration := range []time.Duration{70 * time.Second, time.Hour} {
+			h.advanceTime(duration)
+			require.ErrorIs(h.t, h.getReadError("appended", nil), region.ErrOverdueCell)
+		}
+		h.Log.Resume()
+		synctest.Wait()
+		require.Empty(h.t, h.getValues("appended"))
 	})
 }

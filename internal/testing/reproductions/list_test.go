@@ -31,7 +31,7 @@ func TestJournalReadmeAndListNameTheSameOpenBugs(t *testing.T) {
 	openIDs := findBugIDs(t, `\A# (\w+):(?s:.*)\nStatus: open`, entryPaths...)
 	require.NotEmpty(t, openIDs)
 	require.Equal(t, openIDs, findBugIDs(t, `(?m)^([A-Z]\d+) `, "open-bugs.txt"), "open-bugs.txt")
-	require.Equal(t, openIDs, findBugIDs(t, `(?m)^\| \[([A-Z]\d+)\]`, readmePath), "the table of known issues")
+	require.Equal(t, openIDs, findBugIDs(t, `(?m)^\| .* \| \[([A-Z]\d+)\]\(\S+\) \|$`, readmePath), "the table of known issues")
 	require.Equal(t, findBugIDs(t, `\A# (\w+):(?s:.*)\nStatus: not reproduced`, entryPaths...),
-		findBugIDs(t, `(?m)^- \[([A-Z]\d+)\]`, readmePath), "the list of suspected bugs")
+		findBugIDs(t, `(?m)^- .* \(\[([A-Z]\d+)\]\(\S+\)\)\.$`, readmePath), "the list of suspected bugs")
 }
