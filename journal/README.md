@@ -18,7 +18,7 @@ Each `bug-ID-NAME.md` records one bug: who found it, its symptom, cause, fix, te
 | K | Known from the journal or the history before it had a reproduction |
 | T | A test that was weakened, or that missed a bug |
 
-The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with what was tried, or `cannot happen`. The README lists the [open and suspected bugs](../README.md#known-issues). [Checks that were weakened or missing](restored-checks.md) has most of class T.
+The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or refusal that must stay and that the manual states, `not reproduced` with what was tried, or `cannot happen`. The README lists the [open and suspected bugs](../README.md#known-issues). [Checks that were weakened or missing](restored-checks.md) has most of class T.
 
 ## Engine
 
@@ -162,6 +162,7 @@ The `Status:` line says `fixed`, `open` with what remains, `not reproduced` with
 - [Checks of racks, copies on the disks, and invariants](copy-audit.md)
 - [An independent check of the promises](promise-check.md)
 - [The caveats of the manual](caveats.md)
+- [What the manual leaves out](manual-for-users.md)
 - [Faults on separate machines](machine-faults.md)
 - [Which test covers which rule](test-coverage.md)
 - [Cutting a local node off without privileges](local-partitions.md)
