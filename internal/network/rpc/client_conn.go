@@ -80,7 +80,7 @@ func (c *clientConn) runConnection() {
 	c.markEstablished(time.Since(dialTime))
 	c.writer.flushQueue()
 	c.reader.handler = c
-	c.failEstablished(c.reader.readFrames(conn))
+	c.reader.readFrames(conn, c.failEstablished) // A dialed connection is not in the event loop.
 }
 
 // markEstablished drops the requests that were canceled during the dial, whose

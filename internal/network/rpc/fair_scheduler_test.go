@@ -61,9 +61,9 @@ type resumedConn struct {
 	resume <-chan struct{}
 }
 
-func (c resumedConn) WatchReadable(onReadable func(transport.LoopWorker) error) error {
+func (c resumedConn) WatchReadable(onReadable func(transport.LoopWorker) error, onEnd func(error)) {
 	<-c.resume
-	return onReadable(nil)
+	onEnd(onReadable(nil))
 }
 
 func (resumedConn) TryRead(buffer []byte) (int, error) {
@@ -87,7 +87,7 @@ func TestManyConnectionsWithOneRequestEachLetOtherGoroutinesRun(t *testing.T) {
 			conn, served := resumedConn{resume: resume}, &serverConn{server: server}
 			served.call.conn = served
 			served.writer.attachConnection(conn, nil)
-			go func() { _ = served.readRequests(conn) }()
+			go served.readRequests(conn, func(error) {})
 		}
 		synctest.Wait()
 		close(resume)
@@ -106,8 +106,8 @@ type backloggedConn struct {
 	requests *bytes.Buffer
 }
 
-func (c backloggedConn) WatchReadable(onReadable func(transport.LoopWorker) error) error {
-	return onReadable(c)
+func (c backloggedConn) WatchReadable(onReadable func(transport.LoopWorker) error, onEnd func(error)) {
+	onEnd(onReadable(c))
 }
 
 func (backloggedConn) Detach() {}
@@ -140,7 +140,7 @@ func TestQueuedBulkFramesDelayNoLaterRequestOfTheirConnection(t *testing.T) {
 		served.writer.attachConnection(conn, nil)
 		require.True(t, server.scheduler.yieldingBytes.TryAcquire(passBytes)) // No further quantum begins.
 		defer server.scheduler.yieldingBytes.Release(passBytes)
-		go func() { _ = served.readRequests(conn) }()
+		go served.readRequests(conn, func(error) {})
 		synctest.Wait()
 		require.True(t, isGetHandled.Load())
 	})

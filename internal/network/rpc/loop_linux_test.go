@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,8 +40,8 @@ func (l *loopListener) Accept() (net.Conn, error) {
 	return loopObserver{conn, conn.(transport.NonBlockingReader), l}, nil
 }
 
-func (o loopObserver) WatchReadable(onReadable func(transport.LoopWorker) error) error {
-	return o.NonBlockingReader.WatchReadable(func(worker transport.LoopWorker) error {
+func (o loopObserver) WatchReadable(onReadable func(transport.LoopWorker) error, onEnd func(error)) {
+	o.NonBlockingReader.WatchReadable(func(worker transport.LoopWorker) error {
 		var detachedCount int64
 		defer func() { o.listener.detachedCount.Add(-detachedCount) }()
 		return onReadable(workerFunc(func() {
@@ -51,7 +52,7 @@ func (o loopObserver) WatchReadable(onReadable func(transport.LoopWorker) error)
 				worker.Detach()
 			}
 		}))
-	})
+	}, onEnd)
 }
 
 func startLoopServer(t *testing.T, handler Handler) (*Server, *loopListener, *Client) {
@@ -74,6 +75,20 @@ func TestSmallRequestsStayInTheLoop(t *testing.T) {
 		requireEcho(t, client)
 	}
 	require.Zero(t, listener.totalDetachedCount.Load())
+}
+
+func TestIdleConnectionsHaveNoGoroutine(t *testing.T) {
+	const connectionCount = 200
+	server, _, client := startLoopServer(t, nil)
+	initialCount := runtime.NumGoroutine()
+	for range connectionCount {
+		dialRaw(t, client)
+	}
+	require.Eventually(t, func() bool {
+		return server.GetConnectionCount() == connectionCount && runtime.NumGoroutine() < initialCount+connectionCount/2
+	}, time.Minute, time.Millisecond)
+	server.Close()
+	require.Zero(t, server.GetConnectionCount())
 }
 
 func TestConnectionWithUnreadRepliesWaitsOutsideTheLoop(t *testing.T) {

@@ -30,11 +30,11 @@ func (l *countingListener) Accept() (net.Conn, error) {
 	return countingConn{conn, conn.(transport.NonBlockingReader), &l.extraReadCount}, nil
 }
 
-func (c countingConn) WatchReadable(onReadable func(transport.LoopWorker) error) error {
-	return c.reader.WatchReadable(func(worker transport.LoopWorker) error {
+func (c countingConn) WatchReadable(onReadable func(transport.LoopWorker) error, onEnd func(error)) {
+	c.reader.WatchReadable(func(worker transport.LoopWorker) error {
 		c.extraReadCount.Add(-1)
 		return onReadable(worker)
-	})
+	}, onEnd)
 }
 
 func (c countingConn) TryRead(buffer []byte) (int, error) {

@@ -56,15 +56,18 @@ type frameReader struct {
 	hasWaited bool
 }
 
-// readFrames passes frames to the handler until conn or the handler fails.
-func (r *frameReader) readFrames(conn net.Conn) error {
+// readFrames passes frames to the handler until conn or the handler fails, and then calls onEnd.
+// It may return earlier, as transport.NonBlockingReader.WatchReadable does.
+func (r *frameReader) readFrames(conn net.Conn, onEnd func(error)) {
 	if nonBlocking, ok := conn.(transport.NonBlockingReader); ok {
 		r.nonBlocking = nonBlocking
-		return nonBlocking.WatchReadable(r.readAvailable)
+		nonBlocking.WatchReadable(r.readAvailable, onEnd)
+		return
 	}
 	for {
 		if _, err := r.readBatch(conn.Read, blockingReadBytes); err != nil {
-			return err
+			onEnd(err)
+			return
 		}
 	}
 }

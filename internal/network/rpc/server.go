@@ -126,7 +126,8 @@ func (s *Server) acceptConnections(listener net.Listener) {
 		if err == nil {
 			s.connectionCount.Add(1)
 			s.acceptedCount.Add(1)
-			s.goroutines.Go(func() { s.serveConnection(conn) })
+			s.goroutines.Add(1)
+			go s.serveConnection(conn)
 		} else {
 			// Connections wait in the backlog while descriptors or the budget are exhausted.
 			// Closing them would tell their peers that this process is dead.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// connectionBytes is what a connection is charged for its goroutine and state.
+	// connectionBytes is what a connection is charged for its state, and for a goroutine outside the event loop.
 	connectionBytes = GoroutineBytes + 4<<10
 	// maxDetachedCalls bounds the unanswered calls of one connection.
 	maxDetachedCalls = 1 << 14
@@ -72,46 +72,55 @@ type serverConn struct {
 	expectedNode *ExpectedNode
 }
 
+// serveConnection may return before the connection ends. It is counted in connectionCount and goroutines until then.
 func (s *Server) serveConnection(conn net.Conn) {
-	defer s.connectionCount.Add(-1)
 	s.budget.ChargeConnection(connectionBytes)
-	defer s.budget.ChargeConnection(-connectionBytes)
 	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
 	c := &serverConn{server: s, cancel: cancel, writer: frameWriter{hasStallTimeout: true, spillSpace: s.spillSpace}, memory: s.budget.Requests.NewReservation()}
-	defer c.memory.Release()
-	defer c.writer.dropQueue()
-	endConnection := func() {
+	closeConnection := func() {
 		c.hasEnded.Store(true)
 		_ = conn.Close()
 	}
-	defer endConnection()
-	defer context.AfterFunc(ctx, endConnection)()
+	stopClosing := context.AfterFunc(ctx, closeConnection)
+	onEnd := func(err error) {
+		if c.reader.upload != nil {
+			c.reader.upload.spill.releaseFile()
+		}
+		s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
+		stopClosing()
+		closeConnection()
+		c.writer.dropQueue()
+		c.memory.Release()
+		cancel()
+		s.budget.ChargeConnection(-connectionBytes)
+		s.connectionCount.Add(-1)
+		s.goroutines.Done()
+	}
 
 	identity, err := identifyPeer(conn, s.versionSource)
-	if err == nil {
-		c.identity = identity
-		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
-		c.call.conn = c
-		c.writer.attachConnection(conn, func(error) { cancel() })
-		err = c.readRequests(conn)
+	if err != nil {
+		onEnd(err)
+		return
 	}
-	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
+	c.identity = identity
+	c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
+	c.call.conn = c
+	c.writer.attachConnection(conn, func(error) { cancel() })
+	c.readRequests(conn, onEnd)
 }
 
-func (c *serverConn) readRequests(conn net.Conn) error {
+func (c *serverConn) readRequests(conn net.Conn, onEnd func(error)) {
 	c.reader = frameReader{handler: c, setDeadline: conn.SetReadDeadline}
 	if c.server.scheduler != nil {
 		c.reader.fair = c
 	}
 	if space := c.server.spillSpace; space != nil {
 		c.reader.upload = &slowUpload{conn: c, spill: spillQueue{space: space}}
-		defer c.reader.upload.spill.releaseFile()
 	}
 	if prefetcher, ok := conn.(transport.Prefetcher); ok {
 		prefetcher.AppendHotSpans([]prefetch.Span{prefetch.GetObjectSpan(c)})
 	}
-	return c.reader.readFrames(conn)
+	c.reader.readFrames(conn, onEnd)
 }
 
 func (c *serverConn) handleFrame(h header, payload []byte) error {

@@ -32,15 +32,17 @@ type loopConn struct {
 	// Each use of descriptor holds one of these mutexes, and follows a check of isClosed.
 	readMutex, writeMutex sync.Mutex
 	isClosed              atomic.Bool
-	// onReadable is nil outside WatchReadable, and once it has returned watchErr. Both require readMutex.
+	// onReadable is nil before WatchReadable, and once onEnd is due. Both require readMutex.
 	onReadable func(LoopWorker) error
-	watchErr   error
+	onEnd      func(error)
 
 	hotMemory [MaxHotSpanCount]atomic.Uintptr
 
 	loop                        *eventLoop
 	readSide, writeSide         blockingSide
 	localAddress, remoteAddress net.Addr
+	// readTimer is nil, or calls checkWatch at the read deadline.
+	readTimer atomic.Pointer[time.Timer]
 }
 
 // blockingSide lets one goroutine wait for one direction of a loopConn.
@@ -137,25 +139,31 @@ func (c *loopConn) TryRead(buffer []byte) (int, error) { return tryReadSocket(c.
 
 // WatchReadable implements NonBlockingReader. It ends the connection's reads. A deadline
 // that expires during a call of onReadable counts only if that call leaves it unchanged.
-func (c *loopConn) WatchReadable(onReadable func(LoopWorker) error) error {
+func (c *loopConn) WatchReadable(onReadable func(LoopWorker) error, onEnd func(error)) {
 	c.readMutex.Lock()
-	defer c.readMutex.Unlock()
-	c.onReadable = onReadable
-	defer func() { c.onReadable = nil }()
+	c.onReadable, c.onEnd = onReadable, onEnd
+	c.readMutex.Unlock()
+	c.checkWatch()
 	c.loop.mutex.Lock()
+	defer c.loop.mutex.Unlock()
 	c.isWatched = true
 	c.loop.pushConnection(c, getLoopTime())
 	c.loop.ensureWorker()
-	c.loop.mutex.Unlock()
-	for c.watchErr == nil {
-		if err := c.checkUsable(&c.readSide); err != nil {
-			return err
-		}
-		c.readMutex.Unlock()
-		c.readSide.waitForSignal(0)
-		c.readMutex.Lock()
+}
+
+// checkWatch ends a watch if the connection is closed or its read deadline has passed.
+func (c *loopConn) checkWatch() {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	c.endWatch(c.checkUsable(&c.readSide))
+}
+
+// endWatch requires readMutex. It does nothing if cause is nil or the connection is not watched.
+func (c *loopConn) endWatch(cause error) {
+	if cause != nil && c.onReadable != nil {
+		c.onReadable = nil
+		go c.onEnd(cause)
 	}
-	return c.watchErr
 }
 
 // runCallback reports whether the connection is still watched.
@@ -166,10 +174,8 @@ func (c *loopConn) runCallback(worker LoopWorker) (isOpen bool) {
 	if c.onReadable == nil || c.isClosed.Load() {
 		return false
 	}
-	if c.watchErr = c.onReadable(worker); c.watchErr != nil {
-		c.readSide.sendSignal()
-	}
-	return c.watchErr == nil
+	c.endWatch(c.onReadable(worker))
+	return c.onReadable != nil
 }
 
 // Write implements net.Conn. It retries as that of tcpConn does. Writes must not be concurrent.
@@ -228,6 +234,8 @@ func (c *loopConn) Close() error {
 	defer c.readMutex.Unlock()
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	c.endWatch(net.ErrClosed)
+	c.setReadTimer(time.Time{})
 	c.loop.poller.removeDescriptor(int(c.descriptor))
 	return os.NewSyscallError("close", unix.Close(int(c.descriptor)))
 }
@@ -246,7 +254,18 @@ func (c *loopConn) SetDeadline(deadline time.Time) error {
 // SetReadDeadline implements net.Conn.
 func (c *loopConn) SetReadDeadline(deadline time.Time) error {
 	c.readSide.setDeadline(deadline)
+	c.setReadTimer(deadline)
 	return nil
+}
+
+func (c *loopConn) setReadTimer(deadline time.Time) {
+	var timer *time.Timer
+	if !deadline.IsZero() {
+		timer = time.AfterFunc(time.Until(deadline), c.checkWatch)
+	}
+	if previous := c.readTimer.Swap(timer); previous != nil {
+		previous.Stop()
+	}
 }
 
 // SetWriteDeadline implements net.Conn.

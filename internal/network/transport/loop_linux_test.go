@@ -22,9 +22,7 @@ func watchConnection(t *testing.T, onReadable func(*loopConn, LoopWorker) error)
 	dialed, conn := openConnection(t, TCP{UsesEventLoop: true})
 	require.NoError(t, dialed.SetDeadline(time.Now().Add(loopTestTimeout)))
 	accepted, results := conn.(*loopConn), make(chan error, 1)
-	go func() {
-		results <- accepted.WatchReadable(func(worker LoopWorker) error { return onReadable(accepted, worker) })
-	}()
+	accepted.WatchReadable(func(worker LoopWorker) error { return onReadable(accepted, worker) }, func(err error) { results <- err })
 	return dialed, accepted, results
 }
 
@@ -140,7 +138,9 @@ func TestLoopReportsAnEndOfStreamBehindData(t *testing.T) {
 	require.NoError(t, dialed.CloseWrite())
 	accepted := conn.(*loopConn)
 	require.NoError(t, accepted.SetReadDeadline(time.Now().Add(loopTestTimeout)))
-	require.ErrorIs(t, accepted.WatchReadable(func(worker LoopWorker) error { return echoOnce(accepted, worker) }), io.EOF)
+	result := make(chan error, 1)
+	accepted.WatchReadable(func(worker LoopWorker) error { return echoOnce(accepted, worker) }, func(err error) { result <- err })
+	require.ErrorIs(t, <-result, io.EOF)
 }
 
 // Otherwise the new connection would be read without end.
@@ -171,5 +171,9 @@ func TestDeadlineAndCloseEndTheReadsOfALoop(t *testing.T) {
 		time.AfterFunc(time.Millisecond, func() { _ = endReads(accepted) })
 		_, err := accepted.Read(make([]byte, 1))
 		require.ErrorIs(t, err, expectedErr)
+
+		lateResult := make(chan error, 1)
+		accepted.(*loopConn).WatchReadable(func(LoopWorker) error { return nil }, func(err error) { lateResult <- err })
+		require.ErrorIs(t, <-lateResult, expectedErr)
 	}
 }

@@ -20,7 +20,10 @@ type NonBlockingReader interface {
 	// until that fails or the connection is closed. onReadable must call
 	// TryRead until a read is short, and must not close the connection.
 	// The calls do not overlap. worker is nil if the call has a goroutine of its own.
-	WatchReadable(onReadable func(worker LoopWorker) error) error
+	//
+	// onEnd follows the last call, receives the cause, and may block. A connection of the event loop
+	// returns at once, so that it has no stack to scan in a garbage collection. Any other returns after onEnd.
+	WatchReadable(onReadable func(worker LoopWorker) error, onEnd func(error))
 	// TryRead reads the bytes that have arrived, if any. A short read may hide
 	// the end of the stream until the next TryRead, unless it returns 0 bytes.
 	TryRead(buffer []byte) (int, error)

@@ -157,12 +157,13 @@ func (c *tcpConn) SetDeadline(deadline time.Time) error {
 
 // WatchReadable implements NonBlockingReader. It stays inside one RawConn.Read,
 // because each call of that discards a readiness event that is pending.
-func (c *tcpConn) WatchReadable(onReadable func(LoopWorker) error) (err error) {
+func (c *tcpConn) WatchReadable(onReadable func(LoopWorker) error, onEnd func(error)) {
+	var err error
 	watchErr := c.raw.Read(func(uintptr) bool {
 		err = onReadable(nil)
 		return err != nil
 	})
-	return cmp.Or(err, watchErr)
+	onEnd(cmp.Or(err, watchErr))
 }
 
 // TryRead implements NonBlockingReader.

@@ -17,12 +17,13 @@ var errWouldBlock error = syscall.EAGAIN
 type nonBlockingTLSConn struct{ *tlsConn }
 
 // WatchReadable implements NonBlockingReader.
-func (c nonBlockingTLSConn) WatchReadable(onReadable func(LoopWorker) error) error {
+func (c nonBlockingTLSConn) WatchReadable(onReadable func(LoopWorker) error, onEnd func(error)) {
 	if err := c.ensureHandshake(); err != nil {
-		return err
+		onEnd(err)
+		return
 	}
 	c.records.nonBlocking = c.Conn.(NonBlockingReader)
-	return c.records.nonBlocking.WatchReadable(onReadable)
+	c.records.nonBlocking.WatchReadable(onReadable, onEnd)
 }
 
 // TryRead implements NonBlockingReader.
