@@ -6,9 +6,9 @@ import (
 	"iter"
 	"math"
 	"sort"
-	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -159,7 +159,7 @@ func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2
 			p.fetchSequentially(ctx, keys, yieldCharged)
 			return
 		}
-		var workers sync.WaitGroup
+		var workers syncutil.WorkerGroup
 		defer workers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -176,7 +176,7 @@ func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2
 					slots[serverID] = make(serverSlot, 1)
 				}
 				chunks, slot := make(chan groupChunk), slots[serverID]
-				workers.Go(func() { p.readPartition(ctx, cursor, slot, chunks) })
+				workers.StartTask(func() { p.readPartition(ctx, cursor, slot, chunks) })
 				queue = append(queue, chunks)
 			}
 			for chunk := range queue[0] {

@@ -24,3 +24,4 @@ SELECT meter_id, max(time) FROM readings GROUP BY 1 HAVING max(time) < '2027-01-
 SELECT meter_id FROM meters m WHERE NOT EXISTS (SELECT 1 FROM readings r WHERE r.meter_id = m.meter_id AND r.time >= '2027-01-08'); -- meters without readings
 SELECT meter_id, max(total) FROM (SELECT meter_id, date_trunc('day', time), sum(kwh) AS total FROM readings WHERE time >= '2027-01-01' GROUP BY 1, 2) days GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20; -- peak days
 SELECT count(*) FROM (SELECT kwh - lag(kwh) OVER (PARTITION BY meter_id ORDER BY time) AS step FROM readings WHERE time >= '2027-01-08') steps WHERE step > 1; -- steps
+SELECT meter_id, sum(round(kwh * volts, 1)) FROM readings WHERE time >= '2027-01-08' GROUP BY 1; -- rounded products

@@ -1,6 +1,7 @@
 package value
 
 import (
+	"cmp"
 	"math/big"
 	"strings"
 
@@ -85,13 +86,24 @@ func DivideNumerics(a, b Value, scale int, mode RoundingMode) Value {
 		panic(NewDivisionError())
 	}
 	commonScale := max(int(a.scale), int(b.scale))
+	dividend, dividendFits := a.getScalar().GetCoefficient(commonScale + scale)
+	if divisor, fits := b.getScalar().GetCoefficient(commonScale); fits && dividendFits && divisor > 0 {
+		remainder := dividend % divisor
+		magnitude := max(remainder, -remainder)
+		return NewNumeric(dividend/divisor+mode.getCorrection(cmp.Compare(remainder, 0), magnitude >= divisor-magnitude), scale)
+	}
 	quotient, divisor := a.getScalar().GetLargeCoefficient(commonScale+scale), b.getScalar().GetLargeCoefficient(commonScale)
 	_, remainder := quotient.QuoRem(quotient, divisor, new(big.Int))
-	sign := remainder.Sign() * divisor.Sign()
-	if mode == RoundHalfAway && remainder.Lsh(remainder, 1).CmpAbs(divisor) >= 0 || mode == RoundFloor && sign < 0 || mode == RoundCeiling && sign > 0 {
-		quotient.Add(quotient, big.NewInt(int64(sign)))
+	correction := mode.getCorrection(remainder.Sign()*divisor.Sign(), remainder.Lsh(remainder, 1).CmpAbs(divisor) >= 0)
+	return newLargeNumeric(quotient.Add(quotient, big.NewInt(correction)), scale)
+}
+
+// getCorrection returns what is added to a truncated quotient, given the sign of the lost fraction.
+func (m RoundingMode) getCorrection(sign int, isAtLeastHalf bool) int64 {
+	if m == RoundHalfAway && isAtLeastHalf || m == RoundFloor && sign < 0 || m == RoundCeiling && sign > 0 {
+		return int64(sign)
 	}
-	return newLargeNumeric(quotient, scale)
+	return 0
 }
 
 // RoundNumeric rounds to scale digits after the point, or, if scale is negative, before it.
