@@ -97,9 +97,11 @@ func (l *backlogLimit) countCalls(window Window) int {
 	return l.windows[window].sentCount
 }
 
+// hasRoom admits at most one more Turn than there are calls in flight. A batch keeps its turn while it waits
+// for another server, whose queue refuses no such batch. So their backlog must stay in this queue.
 func (l *backlogLimit) hasRoom(window Window) bool {
 	state := &l.windows[window]
-	return state.size == 0 || l.countCalls(window)+state.turnCount < state.size
+	return state.size == 0 || l.countCalls(window)+state.turnCount < state.size && state.turnCount <= state.sentCount
 }
 
 // shrinkWindow follows a wait of delay, which exceeds the target, behind callCount calls.

@@ -235,3 +235,23 @@ func TestHeldCallIsNotShedByAFullSendQueue(t *testing.T) {
 		require.Positive(t, refusedCount)
 	})
 }
+
+func TestTurnsThatAreKeptElsewhereLeaveTheBacklogInTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, _, client := startMemoryPair(t)
+		requireEcho(t, client)
+		client.mutex.Lock()
+		client.current.backlog.windows[WindowWriteBatch].size = 100
+		client.mutex.Unlock()
+		kept, next := client.RequestTurn(WindowWriteBatch, admission.Terms{}), client.RequestTurn(WindowWriteBatch, admission.Terms{})
+		<-kept.Decided
+		select {
+		case <-next.Decided:
+			require.Fail(t, "a second turn was admitted without a call in flight")
+		default:
+		}
+		kept.FinishTurn()
+		<-next.Decided
+		require.NoError(t, next.Err)
+	})
+}
