@@ -117,6 +117,9 @@ func checkRowCommands(t *testing.T) {
 	} {
 		require.Equal(t, expectedOutput, requireSuccess(t, commandLine), commandLine)
 	}
+	// A server's name has 8 bytes here, like a cell of an aggregate family.
+	require.Regexp(t, `route:server=server-\d `, requireSuccess(t, "scan system.catalog --prefix rows,"))
+	require.Regexp(t, `route:server=server-\d `, requireSuccess(t, "get system.catalog rows,b"))
 	require.Regexp(t, `(?s)region \d+ \["", b\), epoch \d+, on server-\d .*memtable`, requireSuccess(t, "get rows a1 --explain"))
 	requireSuccess(t, "delete rows c1 m:x")
 	requireSuccess(t, "delete rows 00ff --hex")

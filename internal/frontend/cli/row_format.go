@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
 const microsecondLayout = "2006-01-02T15:04:05.000000Z"
@@ -28,10 +28,13 @@ func addRowFormatFlags(command *cobra.Command) rowFormat {
 	return rowFormat{byteNotation: addNotationFlag(command), isJSON: addJSONFlag(command)}
 }
 
-// bindTable returns the format for the rows of table.
-func (f rowFormat) bindTable(ctx context.Context, table *client.Table) rowFormat {
+// bindTable returns the format for the rows of the table tableName.
+func (f rowFormat) bindTable(run *invocation, tableName string) rowFormat {
 	f.listFamilies = sync.OnceValues(func() ([]client.Family, error) {
-		info, err := table.DescribeLastKnown(ctx)
+		if tableName == clientrpc.SystemTableName {
+			return nil, nil // It has no definition, and no aggregate family.
+		}
+		info, err := run.client.Table(tableName).DescribeLastKnown(run.ctx)
 		return info.Families, err
 	})
 	return f

@@ -54,7 +54,7 @@ func newGetCommand() *cobra.Command {
 			return err
 		}
 		table := run.client.Table(arguments[0])
-		format := format.bindTable(run.ctx, table)
+		format := format.bindTable(run, arguments[0])
 		if !*shouldExplain {
 			row, err := table.Get(run.ctx, key, selection)
 			if err != nil {
@@ -90,7 +90,7 @@ func newScanCommand() *cobra.Command {
 		}
 		options.Selection, options.KeyTimes = selection, times
 		table := run.client.Table(arguments[0]).WithRowReuse()
-		format := format.bindTable(run.ctx, table)
+		format := format.bindTable(run, arguments[0])
 		for row, err := range table.Scan(run.ctx, keys, options) {
 			err = cmp.Or(err, format.printRow(run.printer, row))
 			if err != nil {
