@@ -3,6 +3,7 @@ package columnar
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"sort"
 )
 
@@ -100,6 +101,12 @@ func (k *Keys) Search(key []byte) (index int, isFound bool) {
 	low, high, prefix, suffix := 0, k.runCount-1, k.parsePrefix(key), searchedSuffix{isValid: true}
 	for low < high {
 		middle := (low + high + 1) / 2
+		// Most steps are decided by the number alone. A branch on its order would be mispredicted.
+		if number := k.middles.numbers.get(k.data, middle); number-prefix.lowest < prefix.count && number != prefix.number {
+			_, isBelow := bits.Sub64(number, prefix.number, 0)
+			low, high = low+(middle-low)&-int(isBelow), middle-1+(high-middle+1)&-int(isBelow)
+			continue
+		}
 		order, rest := k.comparePrefix(middle, &prefix)
 		if order == 0 {
 			suffix.parseText(k.getFormat(middle), rest)

@@ -94,13 +94,13 @@ func parseDigits(digits []byte) (number uint64, isValid bool) {
 		word = (word*100 + word>>16) & 0x0000ffff0000ffff
 		number = 1e8*number + (word*10_000+word>>32)&0xffffffff
 	}
+	// A branch on each character of a hexadecimal key would be mispredicted.
+	var borrows uint64
 	for _, character := range digits {
-		if character-'0' > 9 {
-			return 0, false
-		}
-		number = 10*number + uint64(character-'0')
+		digit := uint64(character - '0')
+		number, borrows = 10*number+digit, borrows|(9-digit)
 	}
-	return number, true
+	return number &^ uint64(int64(borrows)>>63), int64(borrows) >= 0
 }
 
 // parseSuffix is the inverse of AppendSuffix.

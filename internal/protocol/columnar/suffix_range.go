@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -68,18 +69,28 @@ type SuffixRangeBuilder struct {
 	// isUnknown is set if that is binary: any 8 bytes are valid, also those of the keys before it.
 	isUnknown bool
 	key       []byte
+	// lowestWord and highestWord are the first 8 bytes of two valid suffixes, if those have suffixBytes of at least 8.
+	lowestWord, highestWord uint64
+	suffixBytes             int
 }
 
 // AddKey adds a key to the set.
 func (b *SuffixRangeBuilder) AddKey(key []byte) {
-	if b.isUnknown {
+	var word uint64
+	if start := len(key) - b.suffixBytes; b.suffixBytes >= 8 && start >= 0 {
+		word = binary.BigEndian.Uint64(key[start:])
+	}
+	// A suffix between two valid ones changes nothing, whether it is valid or not.
+	if b.isUnknown || word > b.lowestWord && word < b.highestWord {
 		return
 	}
 	if b.bounds.Format == NoSuffix {
 		format, number := findSuffix(key)
 		b.bounds, b.isUnknown = SuffixRange{format, number, number}, format == binarySuffix
+		b.lowestWord, b.suffixBytes = math.MaxUint64, format.GetLength()
 	} else if number, isValid := b.bounds.Format.parseKey(key); isValid {
 		b.bounds.Lowest, b.bounds.Highest = min(b.bounds.Lowest, number), max(b.bounds.Highest, number)
+		b.lowestWord, b.highestWord = min(b.lowestWord, word), max(b.highestWord, word)
 	}
 }
 
