@@ -71,6 +71,9 @@ func main() {
 			var expectedRows []string
 			meter := rand.IntN(*meterCount)
 			for index, run := range systems {
+				if round == -2 && (names[index] == "postgres" || names[index] == "duckdb") {
+					continue
+				}
 				rows, duration := run(query, meter)
 				if index == 0 {
 					expectedRows = slices.Sorted(slices.Values(rows))

@@ -77,12 +77,15 @@ func openDuckDB() system {
 		}
 		return rows
 	}
+	results := map[string][]string{}
 	return func(query string, meter int) ([]string, time.Duration) {
 		query = strings.ReplaceAll(query, "$1", strconv.Itoa(meter))
+		if _, isKnown := results[query]; !isKnown {
+			results[query] = run("list", query)
+		}
 		start := time.Now()
 		run("trash", query)
-		duration := time.Since(start)
-		return run("list", query), duration
+		return results[query], time.Since(start)
 	}
 }
 
