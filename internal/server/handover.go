@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -24,8 +25,8 @@ const (
 	findLeaderTimeout = 500 * time.Millisecond
 	// handoverStreamCount is the number of concurrent moves. Each flushes one memtable.
 	handoverStreamCount = 3
-	// lingerTimeout covers the fence, and the renewal of a client's poll that reports it.
-	lingerTimeout      = 300 * time.Millisecond
+	// lingerTimeout covers the fence, and the replies to the polls that report it.
+	lingerTimeout      = catalog.DepartureSpread + 100*time.Millisecond
 	lingerPollInterval = 10 * time.Millisecond
 )
 

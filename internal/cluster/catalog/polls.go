@@ -20,9 +20,9 @@ const (
 	// failoverBatchTimeout bounds how long a poll withholds the first reassigned
 	// regions of a failure while others still lack an owner.
 	failoverBatchTimeout = 200 * time.Millisecond
-	// departureSpread is the time over which waiting polls report a clean stop. The stopping
+	// DepartureSpread is the time over which waiting polls report a clean stop. The stopping
 	// server redirects requests for longer than that.
-	departureSpread = 200 * time.Millisecond
+	DepartureSpread = 750 * time.Millisecond
 	// Standing polls report a new incarnation at a rate of one client per arrivalInterval, which is
 	// about the CPU time of a TLS handshake, and within MaxArrivalSpread. See journal/returning-servers.md.
 	arrivalInterval = time.Millisecond
@@ -31,6 +31,11 @@ const (
 )
 
 func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest) (*pb.RouteUpdate, error) {
+	return s.answerPoll(ctx, request, false)
+}
+
+// answerPoll takes hasWaited for a poll that a watch has held.
+func (s *Service) answerPoll(ctx context.Context, request *pb.PollRoutesRequest, hasWaited bool) (*pb.RouteUpdate, error) {
 	s.pollCount.Add(1)
 	if err := cmp.Or(s.checkCertificate(ctx), clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID)); err != nil {
 		return nil, err
@@ -41,7 +46,7 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 			oldestVersion = version
 		}
 	}
-	snapshot := s.waitForFailover(ctx, request, oldestVersion)
+	snapshot := s.waitForFailover(ctx, request, oldestVersion, hasWaited)
 	routes := map[uint64][]byte{}
 	for tableID, version := range request.SinceVersions {
 		// A revoked right on one table must not stop the others from rerouting.
@@ -60,7 +65,7 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 // The fence alone, and unrelated moves, end no poll: a client would have to
 // poll again. A standing poll also reports an arrival, so that the client
 // connects to that server before it has regions.
-func (s *Service) waitForFailover(ctx context.Context, request *pb.PollRoutesRequest, sinceVersion int64) *Snapshot {
+func (s *Service) waitForFailover(ctx context.Context, request *pb.PollRoutesRequest, sinceVersion int64, hasWaited bool) *Snapshot {
 	s.waitingPollCount.Add(1)
 	defer s.waitingPollCount.Add(-1)
 	timeout := PollDuration
@@ -70,7 +75,7 @@ func (s *Service) waitForFailover(ctx context.Context, request *pb.PollRoutesReq
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var batchTimeout, arrivalTimeout <-chan time.Time
-	for hasWaited := false; ; hasWaited = true {
+	for ; ; hasWaited = true {
 		changed, snapshot := s.events.changed.WatchNext(), s.events.current.Load()
 		if snapshot.HasFailureSince(sinceVersion) && snapshot.isFullyAssigned() {
 			// No request waits for the report of a clean stop, and all replies at once would delay
@@ -79,7 +84,7 @@ func (s *Service) waitForFailover(ctx context.Context, request *pb.PollRoutesReq
 				return snapshot.Snapshot
 			}
 			if batchTimeout == nil {
-				batchTimeout = time.After(rand.N(departureSpread))
+				batchTimeout = time.After(rand.N(DepartureSpread))
 			}
 		}
 		if snapshot.failoverVersion > sinceVersion && batchTimeout == nil {
@@ -116,5 +121,5 @@ func (s *Service) watchServer(ctx context.Context, request *pb.WatchServerReques
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "watch server %d: %w", request.ServerId, err)
 	}
-	return s.pollRoutes(ctx, cmp.Or(request.Poll, &pb.PollRoutesRequest{}))
+	return s.answerPoll(ctx, cmp.Or(request.Poll, &pb.PollRoutesRequest{}), true)
 }

@@ -128,7 +128,13 @@ func TestWaitingPollsReportACleanStopAtDifferentTimes(t *testing.T) {
 				var polls errgroup.Group
 				for index := range durations {
 					polls.Go(func() error {
-						_, err := service.pollRoutes(t.Context(), &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 10}})
+						poll := &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 10}}
+						var err error
+						if index%2 == 0 {
+							_, err = service.pollRoutes(t.Context(), poll)
+						} else {
+							_, err = service.watchServer(t.Context(), &pb.WatchServerRequest{ServerId: 1, Poll: poll})
+						}
 						durations[index] = time.Since(start)
 						return err
 					})
@@ -141,8 +147,9 @@ func TestWaitingPollsReportACleanStopAtDifferentTimes(t *testing.T) {
 				}))
 				require.NoError(t, polls.Wait())
 				if testCase.isSpread {
-					require.Greater(t, slices.Max(durations)-slices.Min(durations), departureSpread/2)
-					require.Less(t, slices.Max(durations), departureSpread)
+					require.Greater(t, slices.Max(durations)-slices.Min(durations), DepartureSpread/2)
+					require.Less(t, slices.Max(durations), DepartureSpread)
+					require.Positive(t, slices.Min(durations))
 				} else {
 					require.Zero(t, slices.Max(durations))
 				}
