@@ -19,9 +19,9 @@ const (
 	minFailbackDelay = 250 * time.Millisecond
 	maxFailbackDelay = flapWindow / 2
 	flapWindow       = 10 * time.Minute
-	// regionsPerFailbackStream adds streams for a server with many regions, up to maxFailbackStreamCount.
-	// An owner with reads also paces its moves.
-	regionsPerFailbackStream, maxFailbackStreamCount = 64, 8
+	// A return has one concurrent move for each owner, from moveStreamCount to maxFailbackStreamCount. That
+	// limits an owner's work, and slows the return on a busy machine. See journal/preferred-owners.md.
+	maxFailbackStreamCount = 8
 )
 
 // listDisplacedRegions returns the regions that are to return to server, which may be down.
@@ -79,8 +79,12 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 		return nil //nolint:nilerr // It is still starting, or it has handed the regions over.
 	}
 	samples := map[uint64]*serverSample{}
+	isOwner := map[uint64]bool{}
+	for _, region := range regions {
+		isOwner[region.Route.Incarnation] = true
+	}
 	var moves errgroup.Group
-	moves.SetLimit(min(max(moveStreamCount, len(regions)/regionsPerFailbackStream), maxFailbackStreamCount))
+	moves.SetLimit(min(max(moveStreamCount, len(isOwner)), maxFailbackStreamCount))
 	for _, region := range regions {
 		route := region.Route
 		if slices.ContainsFunc(region.Manifest.ReplicaServerIds, planner.IsUnreachable) {

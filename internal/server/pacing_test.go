@@ -107,7 +107,7 @@ func TestScrubIsPaced(t *testing.T) {
 	})
 }
 
-func TestFlushAfterAFailoverAndTheReturnArePaced(t *testing.T) {
+func TestFlushAfterAFailoverIsPaced(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		owner := f.findOwner("a")
 		for _, name := range f.listServerNames() {
@@ -121,9 +121,5 @@ func TestFlushAfterAFailoverAndTheReturnArePaced(t *testing.T) {
 		f.KillServer(owner)
 		initialBytes := f.sumMetric(grantedMetric)
 		f.waitUntil("the flush is charged", func() bool { return f.sumMetric(grantedMetric)-initialBytes >= pacedStepBytes })
-		require.GreaterOrEqual(t, f.measureGrantedBytes(f.findOwner("a"), func() {
-			f.StartServer(owner)
-			require.NoError(t, f.table.MoveRegion(t.Context(), []byte("a"), owner))
-		}), pacedStepBytes)
 	})
 }

@@ -42,9 +42,6 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 	if request.IsHandover {
 		return s.handOverRegion(ctx, request.Region, target)
 	}
-	if err := s.paceReturn(ctx, request); err != nil {
-		return nil, err
-	}
 	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) error {
 		owned := regions[0]
 		// The preferred owner changes only with the route.
@@ -58,16 +55,6 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 		}
 		return owned.transferOwnership(ctx, target, target.Id)
 	})
-}
-
-// paceReturn waits for the background budget if the move is to the region's preferred owner.
-// Other moves relieve this server, so its delayed reads must not slow them.
-func (s *Server) paceReturn(ctx context.Context, request *pb.MoveRegionRequest) error {
-	owned := s.current.Load().regionsByID.Get(request.Region.GetRegionId())
-	if owned == nil || request.TargetServerId == s.serverID || request.TargetServerId != placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds) {
-		return nil
-	}
-	return s.background.AcquireStep(ctx)
 }
 
 // transferOwnership gives a region in transition to target, which holds its files.

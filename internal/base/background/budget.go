@@ -54,7 +54,7 @@ const (
 	// compactionBytesPerProcessor bounds the rate of the classes that nobody waits for. The number
 	// of processors follows the load, and with it the bytes to compact.
 	compactionBytesPerProcessor = 2 << 20
-	// stepBytes take about as long to compact as a small flush or a move takes for its files and its commit.
+	// stepBytes take about as long to compact as a small flush takes for its file and its commit.
 	stepBytes = 256 << 10
 	// maxCredit is the unused time that a class may catch up on. It covers a late timer.
 	maxCredit = 2 * time.Millisecond
@@ -127,7 +127,7 @@ func (b *Budget) AcquireBytes(ctx context.Context, class Class, byteCount int) e
 	return nil
 }
 
-// AcquireStep is AcquireBytes for the fixed cost of a flush or a move that a server's failure or return
+// AcquireStep is AcquireBytes for the fixed cost of a flush that a server's failure or return
 // has caused. Thousands of them can be due at once. See journal/preferred-owners.md.
 func (b *Budget) AcquireStep(ctx context.Context) error {
 	if !b.HasReads() {

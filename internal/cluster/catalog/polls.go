@@ -23,9 +23,9 @@ const (
 	// DepartureSpread is the time over which waiting polls report a clean stop. The stopping
 	// server redirects requests for longer than that.
 	DepartureSpread = 750 * time.Millisecond
-	// Standing polls report a new incarnation at a rate of one client per arrivalInterval, which is
-	// about the CPU time of a TLS handshake, and within MaxArrivalSpread. See journal/returning-servers.md.
-	arrivalInterval = time.Millisecond
+	// Standing polls report a new incarnation at a rate of one client per arrivalInterval, whose TLS
+	// handshakes take about 1.4 cores there, and within MaxArrivalSpread. See journal/returning-servers.md.
+	arrivalInterval = 500 * time.Microsecond
 	// MaxArrivalSpread bounds the time until every polling client knows of a new incarnation.
 	MaxArrivalSpread = 10 * time.Second
 )
