@@ -31,17 +31,10 @@ func (f *fixture) listIncarnations() (incarnations []uint64) {
 	return incarnations
 }
 
-func (f *fixture) listOwnerNames() (names []string) {
-	for _, region := range f.listRegions() {
-		names = append(names, region.Server)
-	}
-	return names
-}
-
 func TestEvictedServerKeepsItsIncarnationAndGetsItsRegionsBack(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 6}, 6*40, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
-		incarnations, owners := f.listIncarnations(), f.listOwnerNames()
+		incarnations, owners := f.listIncarnations(), f.listOwners()
 		removeLatency, startTime := f.injectLatency(latencyFaults["throttle"], "server-2"), time.Now()
 		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf("server-2") == 0 })
 		require.Less(t, time.Since(startTime), 5*time.Second)
@@ -52,7 +45,7 @@ func TestEvictedServerKeepsItsIncarnationAndGetsItsRegionsBack(t *testing.T) {
 		}
 		f.writeRows("evicted")
 		f.waitUntil("its regions are back", func() bool { return f.countRoutesOf("server-2") == 40 })
-		require.Equal(t, owners, f.listOwnerNames())
+		require.Equal(t, owners, f.listOwners())
 		require.Equal(t, incarnations, f.listIncarnations())
 		f.requireRows()
 	})

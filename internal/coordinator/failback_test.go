@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -77,33 +80,36 @@ func TestNothingMovesWhileARackIsExpectedBack(t *testing.T) {
 	})
 }
 
-func TestOwnersWithReadsPaceAReturn(t *testing.T) {
-	const regionCount, serverCount = 768, 4
-	runCluster(t, memcluster.Options{ServerCount: serverCount}, regionCount, func(t *testing.T, f *fixture) {
-		f.writeFilesAndLog()
-		expectedOwners := f.listOwners()
-		ctx, cancel := context.WithCancel(t.Context())
-		var reader sync.WaitGroup
-		reader.Go(func() {
-			for index := 0; clock.Sleep(ctx, 5*time.Millisecond); index++ {
-				_, _ = f.table.Get(ctx, formatKey(index*37%f.keyCount), nil)
+func TestReturnHasOneStreamForEachOwnerWithinItsLimits(t *testing.T) {
+	for serverCount, expectedStreamCount := range map[int]int64{4: 3, 16: 8} {
+		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
+			var isHeld atomic.Bool
+			var heldCount atomic.Int64
+			holdMoves := func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+				if isHeld.Load() && slices.ContainsFunc(txn.Puts, func(put *metastore.Entry) bool { return strings.HasPrefix(put.Key, "route/") }) {
+					heldCount.Add(1)
+					time.Sleep(200 * time.Millisecond)
+				}
+				return apply()
 			}
+			runCluster(t, memcluster.Options{ServerCount: serverCount, Interceptor: holdMoves}, 768, func(t *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				expectedOwners := f.listOwners()
+				require.NoError(t, f.StopServer("server-2"))
+				time.Sleep(2 * time.Second)
+				isHeld.Store(true)
+				f.StartServer("server-2")
+				for heldCount.Load() == 0 {
+					time.Sleep(time.Millisecond)
+				}
+				time.Sleep(100 * time.Millisecond)
+				isHeld.Store(false)
+				require.Equal(t, expectedStreamCount, heldCount.Load())
+				require.Less(t, f.waitForOwners(expectedOwners), 3*time.Second)
+				f.requireRows()
+			})
 		})
-		require.NoError(t, f.StopServer("server-2"))
-		time.Sleep(2 * time.Second)
-		moveCount := &f.getLeaderCounters().MoveCount
-		f.StartServer("server-2")
-		for moveCount.Load() == 0 {
-			time.Sleep(time.Millisecond)
-		}
-		// The budget of each owner starts at 256 steps a second.
-		time.Sleep(100 * time.Millisecond)
-		require.LessOrEqual(t, int(moveCount.Load()), 28*(serverCount-1))
-		require.Less(t, f.waitForOwners(expectedOwners), 3*time.Second)
-		cancel()
-		reader.Wait()
-		f.requireRows()
-	})
+	}
 }
 
 func TestFlappingServerWaitsLongerEachTime(t *testing.T) {
