@@ -41,9 +41,7 @@ func TestProcedureAuthorizesAndReservesBeforeItDecodes(t *testing.T) {
 	client := NewClient(network, listener.Addr().String())
 	defer client.Close()
 	callWithElements := func(elementCount int) error {
-		ctx, cancel := context.WithTimeout(t.Context(), handshakeTimeout)
-		defer cancel()
-		_, err := procedure.Call(ctx, client, &structpb.ListValue{Values: slices.Repeat([]*structpb.Value{{}}, elementCount)})
+		_, err := procedure.Call(t.Context(), client, &structpb.ListValue{Values: slices.Repeat([]*structpb.Value{{}}, elementCount)})
 		return err
 	}
 
