@@ -74,16 +74,27 @@ Unless stated, real processes ran on twelve cores that other work saturated, so 
 | --- | --- |
 | 30,000 rows a second into a new table, 60 servers; two runs | One split at 3.3 and 5.1 s; 59 moves, the last at 10.2 and 14.2 s; no failed request. Two later runs, at a load average above 100, ended at 15.3 and 20.0 s, with writes of up to 6.7 s. |
 | A hot range in four servers at 75%, on an idle machine; three runs | Split after 5.8 to 6.0 s, moved after 6.6 to 8.5 s. In two runs 0 and 4,057 counts failed; before, 59,000 to 103,000. The capacity differed between the commits for another reason. |
-| A row that saturates its server, on an idle machine; three runs | Its server's other regions had left after 7.2 to 11.7 s; before, never. The longest get of the other rows rose from 45 to 183 ms to 840 to 980 ms, [at the split](#limits). |
+| A row that saturates its server, on an idle machine; three runs | Its server's other regions had left after 7.2 to 11.7 s; before, never. The longest get of the other rows rose from 45 to 183 ms to 840 to 980 ms, [at the split](#the-request-ids-of-a-hot-row). |
 | Two servers join four, with three tables of 24 regions | Four of each table on each server within 15 s |
 | `kobalt-tenth`; two runs | No split and no move for load. One run moved four regions for the counts, half a minute after the crash. |
 
 A pass over 100,000 regions on 120 or 1,000 servers takes 45 to 50 ms when the cluster is even, and about 0.2 s while a tenth more servers are filled, on a busy core.
 
+## The request ids of a hot row
+
+Isolating a row stalled its neighbors twice. Each part of the split decoded all request ids of the whole. The target of a neighbor's move then did the same, beside the standbys of the other parts, and exceeded the 2 s of its warming.
+
+| Change | Effect by itself |
+| --- | --- |
+| The parts share the ids of the whole in memory (e22afc60) | Longest get at the split: 635 ms before, 150 after. At the move it stayed at 0.75 to 1.6 s. |
+| One open-addressed table instead of two maps (babf94d3) | 240 ns to load an id instead of 1,020 (`BenchmarkLoadBlock`) |
+
+With 42,000 increments a second, the hot server on one core and all other nodes on a second, the longest get of the other rows was 485, 618 and 808 ms at ab3b0656, and 292, 75 and 74 ms with both changes, in alternating runs. No increment failed, against 1,100 to 34,600. Growing the table's results by doubling saved nothing measurable, and exceeded their memory budget.
+
 ## Limits
 
 - With 1,000 servers, reports are 10 s apart, and relief takes five times as long.
-- The split of a row with 40,000 increments a second stalls its region for 0.6 to 1 s, probably because each part loads the request ids of the whole. Without the split, the region's other rows would stay on the saturated server.
+- The regions beside a hot row keep its request ids for 75 s, because a stored id does not name its row.
 - The parts of a split count as regions, so the counts may take further load from a server that was just relieved. One simulated server stayed at a fifth of the mean until its 10 minutes had passed.
 - A new leader has forgotten which servers were hot.
 - The work of log replicas is charged to nobody, and a get that reads the disk costs the same as any other.

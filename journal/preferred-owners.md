@@ -20,7 +20,7 @@ The first version let a move commit the new order with the copied files, before 
 
 ## Pace
 
-Three moves to a server run at once, or one for each 64 displaced regions up to eight, each with a standby that is warmed first, and a flush of what was written since the takeover. Handing the unflushed log back was rejected: its owner is live, so that log is not final, and every rule of recovery would need a second form. Sending the sampled hot keys was rejected too: a region that was away for 3 s has about one.
+Three moves to a server run at once, or one for each of their owners up to eight, each with a standby that is warmed first, and a flush of what was written since the takeover. Handing the unflushed log back was rejected: its owner is live, so that log is not final, and every rule of recovery would need a second form. Sending the sampled hot keys was rejected too: a region that was away for 3 s has about one.
 
 The first return waits 250 ms. Each further restart or fence within 10 minutes doubles that, up to 5 minutes. `node check-stop` waits for displaced regions, so that they do not pile up on the last servers of a rolling restart.
 
@@ -41,7 +41,7 @@ Three servers with a core each and 24,000 regions, 800 gets and 300 inserts a se
 | After | 5 to 16 | 37 | 1.5 to 4.7 | 55 |
 | After the return of the first row | 5 to 9 | 20 | 1.7 to 2.0 | |
 
-**So that return takes about 150 s instead of 17**, and `check-stop` waits as long. No run showed the impairment that was once reported there. A first version charged 512 KiB, and nothing for inherited logs. It returned as few regions, while the servers still used 1.8 cores instead of 1.2 (busy, one run each).
+So that return took about 150 s instead of 17, and `check-stop` waited as long. No run showed the impairment that was once reported there. A first version charged 512 KiB, and nothing for inherited logs. It returned as few regions, while the servers still used 1.8 cores instead of 1.2 (busy, one run each).
 
 `national-slice.json` at a tenth of its rate, with 4 million rows and a restart, on six idle cores. Three alternating runs, from the restart on:
 
@@ -51,6 +51,22 @@ Three servers with a core each and 24,000 regions, 800 gets and 300 inserts a se
 | After | 180; 1,870; 234 | 25; 76; 24 |
 
 The target is none. In the first of those runs most fell into the second of the process's start; the second was not traced. On five saturated cores there was no clear gain: 36,114 before and 30,942 after, one run each.
+
+### Moves are limited by their number
+
+A dump of the owners' goroutines showed the budget at its floor, and 60% of its steps going to flushes that the move would make anyway. Since 0febff01 only those flushes are paced. Three servers shared two cores, with 9,000 regions and the load above; one run each, with the coordinators on busy cores.
+
+| Moves | Regions a second | Get p99 in windows of 3 s, ms |
+| --- | --- | --- |
+| Paced like the flushes, eight streams | 60 | 5 to 7 |
+| Both in the class of flushes | 60 | 6 to 7 |
+| Paced with four times the flushes' weight | 115 | 6 to 7 |
+| Not paced, eight streams | 355 | 10 to 12 |
+| **Not paced, three streams** | 260 | 8 to 11 |
+
+At that rate 8,000 regions take about 30 s. On ten idle cores, with four servers and 16,500 operations a second, 1,000 regions returned in 4.5 and 5.4 s instead of 7.9 to 11.0. The crash and the return together had 481 and 4,672 slow reads, against 793 to 1,645. The worse run had the most contended host, so the cost in slow reads is not resolved.
+
+On 60 machines a server's 133 regions took 5 to 6 s in three streams, which waited mostly for round trips. They come from 12 owners, so they now get eight. That has not run there.
 
 ## What is copied
 

@@ -1,6 +1,6 @@
 # Clients connect before a server's regions return
 
-**Decision.** A standing poll also reports a server's new incarnation, at a random time within 1 ms for each polling client. A client that is connected to half of the servers then dials it. Regions return once the number of its connections has stopped growing.
+**Decision.** A standing poll also reports a server's new incarnation, at a random time within 0.5 ms for each polling client. A client that is connected to half of the servers then dials it. Regions return once the number of its connections has stopped growing.
 
 ## Problem
 
@@ -25,7 +25,7 @@ Every client drops its connection to a fenced server, and dialed it again with i
 | Each client redials a departed server periodically | Not built. It does nothing for added servers, and a silent machine receives thousands of attempts a second. |
 | **The poll reports the arrival, and the return waits** | With 4,000 TLS clients on 12 cores, one run: longest get 36 ms, and 1,770 slow gets. |
 
-**Costs.** A return is one more catalog request for each active client. Regions come back 1 ms later for each client, and at most 15 s. Clients of 0.5.0 do not dial in advance.
+**Costs.** A return is one more catalog request for each active client. Regions come back 0.5 ms later for each client, and at most 15 s. The runs here had 1 ms, which on 60 machines was 5 to 7 s of a restart of 15 s. Half of that has not run there. Clients of 0.5.0 do not dial in advance.
 
 ## The question for real machines
 

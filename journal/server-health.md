@@ -1,6 +1,6 @@
 # One health state and one decision
 
-**Decision.** Each server has one state, derived from all evidence. `serverhealth.Decide` maps the states to drain, fence or demote, without I/O, under one limit: the healthy machines are the majority, or all failing ones are in one rack.
+**Decision.** Each server has one state, derived from all evidence. `serverhealth.Decide` maps the states to drain, fence or evict, without I/O, under one limit: the healthy machines are the majority, or all failing ones are in one rack.
 
 ## Problem
 

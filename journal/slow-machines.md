@@ -1,6 +1,6 @@
 # Slow machines
 
-**Decision.** The leader screens every server with probes, and examines a late one beside five peers. A server that is consistently four times slower, and not busy, is marked in its record and fenced. It returns after a probation.
+**Decision.** The leader screens every server with probes, and examines a late one beside five peers. A server that is consistently four times slower, and not busy, is marked in its record and [hands its regions over](#handover-instead-of-a-fence). They return after a probation.
 
 ## Problem
 
@@ -35,7 +35,7 @@ My first rule asked only for 0.25 waiting threads on the peers. A throttled serv
 
 ## Eviction
 
-A fence hands all regions to their standbys in one transaction, and the clients' standing polls deliver the routes. Moves were not built: each needs a flush on the slow machine, and 400 clients would fetch 133 redirects each from it.
+Up to 0.5.0, a fence handed all regions to their standbys in one transaction, and the clients' standing polls delivered the routes. Moves were not built then: each needs a flush on the slow machine, and 400 clients would fetch 133 redirects each from it.
 
 Probation needs 20 s of checks below three times the peers. A failed check costs 8 s, and each further eviction under one leader doubles the period, for machines that are slow only under load.
 
@@ -86,4 +86,23 @@ On [60 machines](sixty-servers.md#evictions-of-slow-machines), five were evicted
 
 An idle server has four processors, and the load has two workers for each core. With two workers on each processor, nothing polled the network: an echo's second-highest latency was 15 to 25 ms in 20 of 20 rounds, above the limit of 12 ms, against 2 to 10 ms with one. A healthy server would have stayed evicted wherever its peers use four cores. Each worker now adds a processor.
 
-I first multiplied the probation by eight for each eviction within a day. On 18 machines, the hosts then turned out to withhold time from a different machine every minute. By arithmetic, all would have reached the longest probation, and filled the limit of a tenth with healthy machines. It now grows fourfold, up to 90 minutes, and only after an eviction within five minutes of the return.
+I first multiplied the probation by eight for each eviction within a day. On 18 machines, the hosts then turned out to withhold time from a different machine every minute. By arithmetic, all would have reached the longest probation, and filled the limit of a tenth with healthy machines. It then grew fourfold, up to 90 minutes, and only after an eviction within five minutes of the return. That left a machine that relapses every six minutes at 20 s for ever, so the factor now halves for each five minutes since the return.
+
+## Handover instead of a fence
+
+On [18 machines](returning-servers.md#eighteen-machines), four evictions in 190 s each had reads of 200 to 640 ms. A fence is a takeover, a catalog request from every client, 4,000 closed connections and as many handshakes. Each also doubled the delay before that server's next return, for which `check-stop` waits.
+
+Since f90da572 the leader plans as for a recovery, and the server moves its regions as at a stop, 32 at a time. Those moves copy no file, so they need no third copy, and they keep the preferred owner. The fence remains for an eviction that is overdue: after 1.5 s without a move, rising to 5 s with the share that has moved. Compactions now wait for a demoted replica as for a dead one.
+
+Six servers had the load of `kobalt-tenth` from 4,000 TLS clients, and 56 MiB of log each. The busiest was stopped for 40 of every 80 ms. The runs alternated on 22 cores of an idle machine, and differed only in that step. The host was contended in all but the first handover, and the output of a third was lost.
+
+| | Fence | Handover |
+| --- | --- | --- |
+| Longest read, ms | 95; 68; 144 | 71; 180 |
+| Slow reads of 225,000 | 3,637; 3,346; 5,416 | 5,980; 10,286 |
+| Catalog requests | 8,379; 8,491; 5,946 | 6; 78 |
+| From the demotion to the last move, s | | 0.6; 1.4 |
+
+**On one machine the handover has about twice the slow reads, and no shorter longest one.** The slow server answers for a second longer, and each client needs one more redirect from it. The fence's cost on separate machines does not show here, so only a run there can show a gain. If it does not, the next thing to try is a fence after which clients keep their connections.
+
+A first version flushed each region a second time before its pause, as other moves do. On a slow server new writes arrive during that flush, so it was dropped without a measurement.

@@ -60,6 +60,21 @@ var placementMutants = []mutant{
 		"coordinator", "ServerThatIsSlowOnlyUnderLoadStaysEvicted",
 	},
 	{
+		"an overdue eviction becomes a fence",
+		"coordinator/serverhealth/serverhealth.go", "e.Eviction.isOverdue(e.RegionCount, now)", "false",
+		"coordinator", "EvictionWithoutProgressBecomesAFence",
+	},
+	{
+		"a leader needs connections from a majority",
+		"cluster/metastore/etcd/links.go", "min(answerCount, m.countProbingSlots())", "answerCount",
+		"cluster/metastore/etcd", "LeaderThatRefusesConnectionsHandsOver",
+	},
+	{
+		"the parts of a split know the request ids of the whole",
+		"storage/region/open.go", "r.requestIDs = parent.requestIDs.Clone()", "",
+		"server", "RequestIDAppliesOnceThroughEveryTransition",
+	},
+	{
 		"half of a slow response starts a comparison",
 		"coordinator/speed_monitor.go", "if metric == slowResponses { // A probe", "if false { // A probe",
 		"coordinator", "HalfOfASlowResponseStartsAComparison",
