@@ -180,6 +180,9 @@ func (r *Reader) copyRows(maxRowCount, maxBytes int, page *row.PageBuilder) (err
 	if r.merger.winner.isInBatch() {
 		isCopied, err = r.copier.copyRows(maxRowCount)
 	} else if r.request.Access == AccessScan {
+		if r.seekingReducer != nil {
+			maxRowCount = min(maxRowCount, maxUnfollowedRowCount)
+		}
 		isCopied, err = r.copier.copyDeltas(maxRowCount, maxBytes)
 	}
 	switch {

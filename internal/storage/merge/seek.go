@@ -19,6 +19,9 @@ type SeekingReducer interface {
 // seekBytes is the part of a page's size that one move of a cursor counts for.
 const seekBytes = 256
 
+// maxUnfollowedRowCount bounds the rows of a memtable that a SeekingReducer gets before its seek key is read.
+const maxUnfollowedRowCount = 32
+
 // followReducer skips the keys that the page's SeekingReducer does not need.
 func (r *Reader) followReducer(page *row.PageBuilder) (isFull bool, err error) {
 	m := &r.merger

@@ -158,6 +158,14 @@ func TestSeekingScanOpensOnlyTheFilesAndBlocksOfItsKeys(t *testing.T) {
 	require.Less(t, reducer.receivedCount, 2880*meterCount/3)
 }
 
+func TestSeekingScanSkipsUnflushedRows(t *testing.T) {
+	const meterCount = 6
+	files, reducer := (&readingSet{meterCount: meterCount, fileCount: 1, readingCount: 2880, isLive: true}).newStore(t), newDayReducer(meterCount, 1000)
+	files.scanRanges(reducer, row.Range{}, merge.Limits{}, nil)
+	require.GreaterOrEqual(t, reducer.receivedCount, 96*meterCount)
+	require.Less(t, reducer.receivedCount, 2*96*meterCount)
+}
+
 // See journal/bug-W621-group-retains-seek-key.md.
 func TestSeekingScanReadsEveryFileOfAGroup(t *testing.T) {
 	const meterCount, readingCount = 6, 2880
