@@ -1,6 +1,6 @@
 # The speed of reads from columnar files
 
-**Decision.** A scan page has *series*: packed numbers, which the Go client formats. A reducer gets corrections inside a block's vectors, and can seek. A cursor decodes only a key until it supplies a row. A get excludes a file from one cache line.
+**Decision.** A scan page has *series*: packed numbers, which the Go client formats. A reducer or a page gets corrections inside a block's vectors. A reducer gathers single rows into vectors, and can seek. A cursor decodes only a key until it supplies a row. A get excludes a file from one cache line.
 
 ## Problem
 
@@ -39,7 +39,7 @@ A patch that divides a run costs about 800 ns, most of it to start the reducer t
 | Decimal text, 1% corrected | 20 to 22 | 10 to 11 |
 | 10% corrected | 105 to 106 | 22 to 30 |
 
-The first column is of the evaluator that SQL shares; the previous one took 13 and 9. The target of 9 is about met for decimal text, and missed otherwise. Rows of 32 small files (175 ns) and of the memtable (200) still go to the reducer one by one.
+The first column is of the evaluator that SQL shares; the previous one took 13 and 9. The target of 9 is about met for decimal text, and missed otherwise. Rows of 32 small files took 175 ns and those of the memtable 200, before they were [gathered](#recent-rows-and-corrections-in-pages).
 
 ## Gets and the newest row
 
@@ -62,9 +62,43 @@ One day of every meter costs 1.7 µs a meter with two weeks stored, and 1.7 with
 
 A scan of 84 uncached windows read each byte 3.0 to 3.4 times. Each page opened all files once it had opened eight, and each file read ahead as if it supplied the whole page. Now a page opens all files only if the first eight have not filled their share of it, a file reads its share, and the blocks that remain go to the cache for the next page: 1.0 times. With files in memory that saves no CPU time, because the copy into the cache costs what the repeated read did. Memory is in [B106](bug-B106-reads-of-many-files-exceed-memory.md).
 
+## Recent rows, and corrections in pages
+
+Minima were too noisy for these changes: equal code differed by 1.8 times. So both versions ran **at the same time on one core**, where they meet the same neighbors. A figure is the ratio of the medians of five runs of 150 ms, 131a9fab over ab3b0656. Repetitions differed by up to 0.2, and mostly by under 0.1. [The targets](targets-of-sorted-file-4.md) have absolute figures.
+
+| Ratio of CPU time | Aggregate | Count | Remote scan | Plain scan | Remote, 96 rows |
+| --- | --- | --- | --- | --- | --- |
+| Integers, 1% corrected | 0.89 | 0.77 | 0.74 | 0.95 | 0.78 |
+| The same, not cached | 0.96 | 0.84 | 0.75 | 0.91 | 0.84 |
+| Decimal text, 1% corrected | 0.92 | 0.86 | 0.62 | 0.91 | 0.95 |
+| Ten files of 96 readings a meter | 0.92 | 0.87 | 0.82 | 0.98 | 0.85 |
+| 32 files of 4 readings | 0.80; with a schema 0.51 | 0.85 | 0.87 | 0.77 | 0.93 |
+| 32 files of 1 reading | 0.94 | **1.08** | 1.04 | **1.08** | 1.03 |
+| Unflushed | 0.62; with a schema 0.43 | 0.65 | 0.88 | 0.77 | 0.89 |
+
+The gains of single changes below are from minima or profiles, and so are rough.
+
+| Change | Gain by itself |
+| --- | --- |
+| A key that continues a series has only its digits decoded, and cells are located once for each layout | With a schema, 530 to 300 ns a row. None without one, which had a shortcut; this replaces it. |
+| Such rows are gathered into a batch if their cells are numbers | Unflushed, 330 to 200. A sum of doubles is not gathered, because it would be rounded differently. |
+| Gathering precedes the reducer's other checks | 32 files of 4 readings: 234 to 187 |
+| The memtable's cursor steps to a sibling leaf, and prefetches 12 rows ahead | Unflushed scan: 195 to 147 |
+| A short run is measured in the sort keys that a cursor has read | Scan of 32 files of 4 readings: 94 to 68. With one reading a file, the attempts are a loss. |
+| A page gets a correction that replaces every selected cell within its run | Remote: 72 to 57 for integers, 26 to 17 for decimal text |
+| A block keeps the names and the plan of the previous one, parses headers in registers, and decodes equal codes once | Cached gets 0.89 to 0.94, together with the next row; a scan with 1% of column tombstones 0.78 |
+| The search of runs has no branch on a number's order | Gets: 0.95 |
+
+**The tree had made scans of unflushed rows slower.** Each leaf was searched from the root, and with many keys of one meter the digests tie, so that search read rows. It took 19% of a server's profile. For scans of 10,000 such rows on four real servers, six runs each in three alternations took 225 to 316 ns of server CPU a row with the skiplist (cd21a5b4), 295 to 314 with the tree, and 216 to 250 with the cursor.
+
+An aggregate's profile is now flat: no function has 7%. Of a remote scan of integers, decoding takes 32%, finding the extremes 19% and packing 18%. Vector instructions would shorten all three, but Go has them only in assembly. An unflushed row spends a quarter of its time on the page walks of its prefetch, and two fifths in the reducer.
+
 ## Wrong guesses
 
 - Inlined into a function that indexes a table with its result, the search for extremes compiled to branches, and a page took three times as long.
 - The first test of corrections passed without reaching them: its regular values were smaller as row blocks. Nine surviving mutants showed that.
 - A page that its layout had filled got a series of no rows, and panicked. Seed 35 of the region's `TestSeriesMatchModel` found that; `TestRunEndsAPageOfAnySize` has the case.
 - A reducer decodes beyond the end of its run, and so would have missed a later correction.
+- Comparing arrays of four bucket ids made the search for a group's end twice as slow. Eight XORs do not.
+- A sixth of the "uncached" aggregate was the cache's copy of blocks that the benchmark repeats. `first aggregate` reads each block once.
+- Six new mutants survived at first. One fuzzed plan with a skip scan ended at an invalid row before its boundary, and no test had two layouts in one scan, or stopped a writer within a split.

@@ -68,9 +68,22 @@ I had expected gets to suffer, but forward scans did. A file's summary of key su
 
 The median get took 0.47 ms, but that of a status row 1.12 ms, and reads merged 9.2 sources on average. A flush combines a row with its older versions, so that a get stops there; an ingestion cannot, because writes during it become older files. So each get of a status row read all 88 files, which years of writes would not leave. The preload now also writes and flushes those rows: 1.16 sources a read, and a median of 0.32 ms against 0.41 for other gets. Rows that only imports overwrite keep that cost until the newest window is compacted. That run had 251 of 256 MiB resident, promoted a standby of 89 files in 10 ms, and had no wrong reply. Its p99 of 5.9 ms and longest read of 68 ms say little: the servers' threads waited for a core half of the time.
 
+**The whole workload ran once,** at ab3b0656 on 32 Intel cores: 6.14 billion rows in 64 regions of 89 files, loaded in 389 s. No request failed, and no reply or row of the final scan of 1 in 100 meters was wrong.
+
+| | Measured | Target |
+| --- | --- | --- |
+| Calm read p99, ms | 1.01 | 1.5 |
+| Longest read; write at the crash, ms | 13; 14 | 60 |
+| Peak resident, MiB | 994 | The budget of 1,024, and its margin |
+| Stored bytes a row; sources a read | 1.27; 1.16 | |
+
+It had 2,938 slow reads of a million, nearly all in the fifth and sixth second, on every server at once. Writes then took up to 148 ms and reads from disk 85, but the newest row, which is in memory, 3.4. No server flushed or collected. So the one disk probably stalled; builds ran on the machine at that time. That was not traced, and it makes the p99 of `audit_get` 12.7 ms.
+
 The preload is bound by CPU, evenly spread: 460 ns a row in the server and 280 in the generator, on busy cores. Setting operations and deltas in place, and generating many rows at a time, took 36 million rows from 29 and 33 s of user time to 27 and 23 s. That is far from the several times that I had hoped for. Columnar blocks from the client would save most of the server's share, but move work to the importing process, which is the limit of a real import. They were not built.
 
 **Imports are still not cut by window.** One pass needs a writer for each window, and halving rewrites seven years six times. A single file is faster to read than 88, expiry cuts it when that pays, and scattered deletions touch every window anyway.
+
+The model above now measures what that costs, over the five years after an import of five, with a TTL of five. At 3,333 appends a second a row is written 8.0 times, import included, in 8,000 regions. At 72,000 it is written 12.03 times, and **there are 256,000 regions instead of 32,000**, because an imported file counts as one window and splits at 1 GiB. That is 11 trillion rows, ten times the largest target. Cutting each ingestion would not lower that count: a region's second gibibyte arrives after the first one's newest window, and so joins it. Files would also have to pass others that share no key with them. Importing a history in the order of time, a month or a year at once, gives it windows.
 
 ## A soak
 
@@ -91,7 +104,7 @@ A version that only `min_versions` keeps expires when any newer file gets anothe
 
 ## Snapshots of many files
 
-A part of 88 files takes 8.8 kB in the metastore and 42 kB in a coordinator, so 8,000 regions take 71 and 333 MB. The bases of one change retention thus used up the room for every backup. Parts now share equal references, so a further snapshot takes 22 MB of memory, and only bytes limit them. That allows about 15 such snapshots, and as many bases. Storing manifests as files would remove that limit, but collection and repair need every reference in the coordinators; it was not built.
+A part of 88 files takes 8.8 kB in the metastore and 42 kB in a coordinator, so 8,000 regions take 71 and 333 MB. The bases of one change retention thus used up the room for every backup. Parts now share equal references, so a further snapshot takes 22 MB of memory, and only bytes limit them. That allows about 15 such snapshots, and as many bases. Storing manifests as files would remove that limit, but collection and repair need every reference in the coordinators, and a reference passes between a manifest and a part in one transaction; it was not built. Compressing the parts would only raise the limit.
 
 With real etcd, four or six servers and four overloaded cores, I split regions of 88 small files, whose halves share them:
 
@@ -123,6 +136,17 @@ An open file still takes about 1.5 kB of heap, which the block cache now gives u
 ## Uploads
 
 Three servers on four shared cores took 134,000 batched rows a second of eight decimal columns for 130 s, with 135 flushes and 16 compactions, at 11 µs of server CPU a row in all. No part dominates: the memtables of the owner and the standby take 16%, and flushes 6%. The machine's load was near 100, and batches waited up to 22 s; a first attempt ended because the generator fell behind. One server's share of `daily-upload.json`, 13,300 rows and 4,200 reads a second, took 0.56 cores, with an upload p99 of 63 ms.
+
+On an idle machine of 32 AMD EPYC cores, at ab3b0656, each workload completed once, with no failed request and no wrong reply:
+
+| | Rows a second on each server | Upload p50; p99, ms | Cores of all nodes | Peak resident, MiB |
+| --- | --- | --- | --- | --- |
+| `daily-upload.json` | 13,300 offered, beside 4,200 reads | 8.3; 18 | 2.6 | 892 |
+| `upload-only.json`, for 45 s, a quarter of its aging, `--generators 6` | 133,000 | 13; 49 | 9.0 | 934 |
+
+The first had a calm read p99 of 2.9 ms, and a longest read of 12 ms at its crash. The second cost 17 µs a row, wrote 370 MB a second to the one disk, and allocated 2.3 kB a row, a quarter of it for the standbys' feeds. No second's longest upload exceeded 112 ms.
+
+**The first run of `upload-only.json` failed** within 25 s. `bench` had planned one generator for 596 requests a second, although they have 532,000 rows, and it fell behind. The plan now counts written rows, which gives the six that the second run was told to use.
 
 ## Sizing
 
