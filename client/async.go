@@ -26,17 +26,13 @@ func (t *Table) StartGet(ctx context.Context, key []byte, selection *Selection, 
 // StartGetFirst reads the first row in keys, or with reverse the last, as a
 // [Table.Scan] with a limit of 1 does. See [Table.StartGet] for the rules.
 func (t *Table) StartGetFirst(ctx context.Context, keys Range, reverse bool, selection *Selection, onDone func(Row, error)) {
-	extensions{}.StartFirstPage(ctx, t, keys, reverse, selection, nil, onDone)
-}
-
-func (extensions) StartFirstPage(ctx context.Context, t *Table, keys Range, reverse bool, selection *Selection, emptyPageErr error, onDone func(Row, error)) {
 	if keys.IsEmpty() {
 		go onDone(Row{}, nil)
 		return
 	}
 	a := t.acquireAsyncCall(ctx, rpc.MethodScan, clientrpc.NewRangeTarget(row.Range(keys), reverse))
 	a.scan = clientrpc.ScanRequest{Range: row.Range(keys), Reverse: reverse, MaxRows: 1, MaxBytes: firstPageBytes, Selection: convertSelection(selection)}
-	a.selection, a.emptyPageErr, a.onRow = selection, emptyPageErr, onDone
+	a.selection, a.onRow = selection, onDone
 	a.startRequest(a.scan.Validate())
 }
 
@@ -73,8 +69,6 @@ type asyncRequest struct {
 	echo   echoRequest
 	// selection is the caller's form of scan.Selection.
 	selection *Selection
-	// emptyPageErr, unless nil, ends a scan whose first page has no row.
-	emptyPageErr error
 
 	onRow    func(Row, error)
 	onResult func(Result, error)
@@ -96,7 +90,7 @@ func (a *asyncCall) startRequest(validationErr error) {
 		return
 	}
 	destination, _ := a.table.client.router.cache.Load().findRoute(a.table.name, a.target)
-	if destination.server.connection == nil || a.ctx.Err() != nil || a.write.checkTarget(destination.target) != nil {
+	if destination.server.connection == nil || a.ctx.Err() != nil {
 		go a.retryRequest(nil)
 		return
 	}
@@ -164,10 +158,8 @@ func (a *asyncCall) finishRequest(reply []byte, err error) {
 			reply, trailer, err = clientrpc.DecodeScanReply(reply)
 		}
 		if err == nil && trailer.RowCount == 0 && !trailer.IsEnd {
-			if err = a.emptyPageErr; err == nil {
-				go a.scanFirstRow()
-				return
-			}
+			go a.scanFirstRow()
+			return
 		}
 		a.deliverRow("scan from", reply, err)
 	case rpc.MethodMutate:
@@ -184,7 +176,7 @@ func (a *asyncCall) finishRequest(reply []byte, err error) {
 func (a *asyncCall) deliverRow(operationName string, page []byte, err error) {
 	var result Row
 	if err == nil {
-		result, err = a.buffer.decodeFirstRow(page, a.table.admitRow)
+		result, err = a.buffer.decodeFirstRow(page, nil)
 	}
 	if !a.table.reusesRows {
 		result = result.Clone()

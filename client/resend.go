@@ -3,18 +3,12 @@ package client
 import (
 	"context"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 func (extensions) IssueRequestID(ctx context.Context, t *Table, key []byte) (_ row.RequestID, tableID uint64, _ error) {
 	found, err := t.findRoute(ctx, key)
 	return t.client.requestIDs.issueID(), found.target.TableID, t.wrapError("locate row", key, err)
-}
-
-func (extensions) TryIssueRequestID(t *Table, key []byte) (_ row.RequestID, tableID uint64, isCached bool) {
-	found, isCached := t.client.router.cache.Load().findRoute(t.name, clientrpc.Target{Key: key})
-	return t.client.requestIDs.issueID(), found.target.TableID, isCached
 }
 
 func (extensions) WithSharedID(m *Mutation, id row.RequestID, tableID uint64) *Mutation {

@@ -3,8 +3,6 @@ package extension
 var (
 	// IssueRequestID returns a new id, whose time is the client's estimate of cluster time, and the id of the table in key's cached route.
 	IssueRequestID = functions.IssueRequestID
-	// TryIssueRequestID is IssueRequestID that does not load the route. Its results are valid only if that is cached.
-	TryIssueRequestID = functions.TryIssueRequestID
 	// WithSharedID is Mutation.WithRequestID for an id of IssueRequestID, or a successor of one, that other processes may
 	// send too. One of them may apply a mutation that was refused here, so in a batch the later mutations of its
 	// row fail with client.ErrUnresolvedRow. Only MutateBatch finds the result of an id that was sent in a batch.

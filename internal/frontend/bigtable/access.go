@@ -5,8 +5,10 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -29,8 +31,6 @@ type openedTable struct {
 	// hasMilliseconds reports whether the granularity is MILLIS.
 	hasMilliseconds func() (bool, error)
 	hasHBaseCaller  bool
-	// isInline makes a lookup fail with errWouldBlock.
-	isInline bool
 }
 
 // dataRequest is a request of the data API.
@@ -57,7 +57,7 @@ func (s *Server) openTable(ctx context.Context, request dataRequest) (openedTabl
 		return openedTable{}, err
 	}
 	hasMilliseconds := sync.OnceValues(func() (bool, error) { return s.granularities.hasMilliseconds(ctx, s.getOwnClient().Table(name), name) })
-	return openedTable{cluster.Table(name), name, hasMilliseconds, hasUserAgent(ctx, hbaseUserAgent), false}, nil
+	return openedTable{cluster.Table(name), name, hasMilliseconds, hasUserAgent(ctx, hbaseUserAgent)}, nil
 }
 
 // GetCallerClient returns the native client that has the rights and limits of a caller. A new
@@ -115,8 +115,12 @@ func authorizeCluster(ctx context.Context, right pb.Right) error {
 }
 
 func getIdentity(ctx context.Context) transport.Identity {
-	if stream := grpcserver.GetStream(ctx); stream != nil {
-		return stream.GetConn().GetIdentity()
+	caller, isKnown := peer.FromContext(ctx)
+	if !isKnown {
+		return transport.Identity{}
 	}
-	return transport.Identity{}
+	if session, isTLS := caller.AuthInfo.(credentials.TLSInfo); isTLS {
+		return transport.GetTLSIdentity(&session.State)
+	}
+	return transport.GetTLSIdentity(nil)
 }

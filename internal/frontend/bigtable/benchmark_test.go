@@ -12,6 +12,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/mem"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
@@ -194,10 +195,12 @@ func (c *costBenchmark) writeThroughGateway(ctx context.Context, first int) erro
 	return checkCount("successes", successCount, c.batchSize, err)
 }
 
-type discardingStream struct{ recordingStream }
+type discardingStream struct {
+	bigtablepb.Bigtable_ReadRowsServer
+}
 
-func (*discardingStream) QueueMessage(message []byte, release func([]byte)) error {
-	release(message)
+func (discardingStream) SendMsg(message any) error {
+	message.(mem.Buffer).Free()
 	return nil
 }
 
@@ -207,7 +210,7 @@ func BenchmarkSendRow(b *testing.B) {
 	for _, qualifier := range benchmarkQualifiers {
 		stored.Cells = append(stored.Cells, client.Cell{Family: []byte("a"), Qualifier: []byte(qualifier), Timestamp: 1767225600e6, Value: make([]byte, 8)})
 	}
-	reader := rowReader{readMemory: readMemory{readScratch: &readScratch{}}, writer: chunkWriter{sendQueue: newSendQueue(&discardingStream{})}}
+	reader := rowReader{readMemory: readMemory{readScratch: &readScratch{}}, writer: chunkWriter{sendQueue: newSendQueue(discardingStream{})}}
 	for b.Loop() {
 		if err := reader.sendRow(b.Context(), stored); err != nil {
 			b.Fatal(err)

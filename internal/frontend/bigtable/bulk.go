@@ -13,7 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
@@ -33,7 +33,7 @@ func waitForQuantum(ctx context.Context, limiter *processors.Limiter, hasBegun b
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		terms.Timeout = max(time.Until(deadline), 1)
 	}
-	if err := limiter.YieldInTime(ctx, terms, grpcserver.GetConn(ctx)); err != nil {
+	if err := limiter.YieldInTime(ctx, terms, pingconn.GetConn(ctx)); err != nil {
 		return fmt.Errorf("the gateway is overloaded: %w", err)
 	}
 	return nil

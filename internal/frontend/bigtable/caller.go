@@ -9,9 +9,10 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 // The parts of a user agent that identify the gRPC library of a client.
@@ -26,26 +27,16 @@ const (
 // hbaseUserAgent identifies Google's HBase adapter, whose callers see timestamps rounded down to milliseconds.
 const hbaseUserAgent = "bigtable-hbase"
 
-const (
-	// authorityHeader has the address that the caller dialed.
-	authorityHeader = ":authority"
-	userAgentHeader = "user-agent"
-	encodingHeader  = "grpc-encoding"
-)
-
-var (
-	forwardingHeaders = []string{"x-forwarded-for", "x-forwarded-proto", "forwarded", "via"}
-	// keptHeaders are the only ones that getHeader can return.
-	keptHeaders = append([]string{authorityHeader, userAgentHeader, encodingHeader, cookieHeader, featuresHeader}, forwardingHeaders...)
-)
+// authorityHeader has the address that the caller dialed.
+const authorityHeader = ":authority"
 
 func hasUserAgent(ctx context.Context, part string) bool {
-	return slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, userAgentHeader), func(value string) bool { return strings.Contains(value, part) })
+	return slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "user-agent"), func(value string) bool { return strings.Contains(value, part) })
 }
 
 // getGoMinorVersion returns N if the user agent names release 1.N of Google's Go client, and otherwise zero.
 func getGoMinorVersion(ctx context.Context) int {
-	_, version, _ := strings.Cut(getHeader(ctx, userAgentHeader), "cbt-go/v1.")
+	_, version, _ := strings.Cut(getHeader(ctx, "user-agent"), "cbt-go/v1.")
 	minorText, _, _ := strings.Cut(version, ".")
 	minorVersion, _ := strconv.Atoi(minorText)
 	return minorVersion
@@ -58,12 +49,12 @@ func getHeader(ctx context.Context, name string) string {
 
 // isProxied reports whether a header, or the settings of the connection, show that a proxy has terminated the caller's HTTP/2 connection.
 func isProxied(ctx context.Context) bool {
-	for _, header := range forwardingHeaders {
+	for _, header := range [...]string{"x-forwarded-for", "x-forwarded-proto", "forwarded", "via"} {
 		if getHeader(ctx, header) != "" {
 			return true
 		}
 	}
-	connection := grpcserver.GetConn(ctx)
+	connection := pingconn.GetConn(ctx)
 	return (hasUserAgent(ctx, goUserAgent) || hasUserAgent(ctx, cUserAgent) || hasUserAgent(ctx, nodeUserAgent)) && !connection.IsGoOrCLibraryPeer() ||
 		hasUserAgent(ctx, javaUserAgent) && !connection.IsJavaLibraryPeer()
 }
@@ -71,14 +62,15 @@ func isProxied(ctx context.Context) bool {
 // isDirect reports whether the caller has its own HTTP/2 connection, to an address that reaches no other gateway.
 func (s *Server) isDirect(ctx context.Context) bool {
 	authority := getHeader(ctx, authorityHeader)
-	return !isProxied(ctx) && (grpcserver.GetConn(ctx).IsOwnAddress(authority) ||
+	return !isProxied(ctx) && (pingconn.GetConn(ctx).IsOwnAddress(authority) ||
 		slices.ContainsFunc(s.exclusiveAddresses, func(address string) bool { return strings.EqualFold(address, authority) }))
 }
 
 // checkRecordedCaller refuses a caller without cookies, unless each of its resends will find the records of package pending.
 func (s *Server) checkRecordedCaller(ctx context.Context) error {
 	const prefix = "write refused, because this client sends no cookie and its resend could apply twice: "
-	callerHost, _, _ := net.SplitHostPort(grpcserver.GetConn(ctx).GetRemoteAddress().String())
+	caller, _ := peer.FromContext(ctx)
+	callerHost, _, _ := net.SplitHostPort(caller.Addr.String())
 	switch authority := getHeader(ctx, authorityHeader); {
 	case isProxied(ctx):
 		return status.Error(codes.FailedPrecondition, prefix+"it connects through an HTTP/2 proxy. Run a gateway on the client's machine and dial it directly")

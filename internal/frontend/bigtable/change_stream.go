@@ -18,7 +18,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -125,7 +124,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 			return err
 		}
 	}
-	r := &changeReader{stream: stream, queue: newSendQueue(grpcserver.GetStream(ctx)), cursor: cursor, ranges: cursor.Positions, reservation: s.budget.Work.NewReservation()}
+	r := &changeReader{stream: stream, queue: newSendQueue(stream), cursor: cursor, ranges: cursor.Positions, reservation: s.budget.Work.NewReservation()}
 	r.queue.callMemory = &r.reservation
 	defer r.reservation.Release()
 	r.addFamilies(info.Families)
@@ -148,7 +147,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		} else if !errors.Is(err, errPaused) {
 			return err
 		}
-		r.reservation.Resize(r.queue.stream.GetQueuedBytes())
+		r.reservation.Resize(int(r.queue.queuedBytes.Load()))
 		if err := r.queue.waitForQueuedBytes(ctx, 0); err != nil {
 			return err
 		}

@@ -211,25 +211,20 @@ func appendField(buffer []byte, tag byte, value []byte) []byte {
 }
 
 func (w *chunkWriter) flushChunks() error {
-	defer w.stream.Flush()
-	return w.queueChunks()
-}
-
-// queueChunks lets the last message share the write of the trailers.
-func (w *chunkWriter) queueChunks() error {
 	if len(w.chunks) == 0 {
 		return nil
 	}
 	message := w.chunks
 	w.chunks = nil
-	return w.queueEncoded(message)
+	return w.sendEncoded(message)
 }
 
 // sendAlone sends a message without chunks after the pending rows. The clients
 // disagree on whether last_scanned_row_key precedes the chunks of its message.
 func (w *chunkWriter) sendAlone(response *bigtablepb.ReadRowsResponse) error {
-	if err := w.queueChunks(); err != nil {
+	if err := w.flushChunks(); err != nil {
 		return err
 	}
-	return w.sendMessage(response)
+	defer w.beginWait()()
+	return w.stream.SendMsg(response)
 }

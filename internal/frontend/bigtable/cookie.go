@@ -1,6 +1,7 @@
 package bigtable
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -21,7 +23,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -35,15 +36,6 @@ const (
 	featuresHeader = "bigtable-features"
 	// A client repeats an attempt that failed temporarily after minRetryDelay to twice that.
 	minRetryDelay = 250 * time.Millisecond
-)
-
-// These errors end an attempt that gets a cookie.
-var (
-	// The Java client doubles the delay after each later failure, so zero would end its backoff.
-	errJavaHandshake           = newHandshakeError("", time.Millisecond)
-	errGoHandshake             = newHandshakeError("", 0)
-	errUnrepeatableGoHandshake = newHandshakeError(". From release 1.59, the Go client repeats no aggregate input or server timestamp: connect without an HTTP/2 proxy, "+
-		`or name the release, as in grpc.WithUserAgent("cbt-go/v1.60.1"), and send such entries in batches of their own`, 0)
 )
 
 // entryClass groups the entries of a batch that a release of the Go client resends together or not at all.
@@ -127,8 +119,8 @@ func hasCookie(ctx context.Context) bool { return getHeader(ctx, cookieHeader) !
 
 // supportsCookies reports whether the caller repeats a cookie, and retries an error with RetryInfo.
 func supportsCookies(ctx context.Context) bool {
-	text, _, _ := strings.Cut(getHeader(ctx, featuresHeader), ",")
 	var features bigtablepb.FeatureFlags
+	text, _, _ := strings.Cut(getHeader(ctx, featuresHeader), ",")
 	encoded, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(text, "="))
 	return err == nil && proto.Unmarshal(encoded, &features) == nil && features.RoutingCookie && features.RetryInfo
 }
@@ -142,47 +134,25 @@ func (s *Server) getCookie(ctx context.Context, table openedTable, sources []row
 	if err := s.checkWriteRight(ctx, table, sources[0].GetRowKey()); err != nil {
 		return cookie{}, err
 	}
-	firstID, tableID, err := table.issueRequestID(ctx, sources[0].GetRowKey())
+	firstID, tableID, err := extension.IssueRequestID(ctx, table.Table, sources[0].GetRowKey())
 	if err != nil {
 		return cookie{}, err
 	}
 	issued := cookie{firstID, countEntries(sources), tableID}
 	fields := metadata.Pairs(cookieHeader, issued.String())
 	if protection == protectedByHeaderCookie {
-		return issued, confirmHeaders(ctx, fields)
+		return issued, cmp.Or(grpc.SetHeader(ctx, fields), confirmHeaders(ctx))
 	}
-	grpcserver.GetStream(ctx).SetTrailer(fields)
-	switch {
-	case !hasUserAgent(ctx, goUserAgent):
-		return issued, errJavaHandshake
-	case int(issued.entryCounts[classRepeatable]) < len(sources):
-		return issued, errUnrepeatableGoHandshake
-	default:
-		return issued, errGoHandshake
+	// The Java client doubles the delay after each later failure, so zero would end its backoff.
+	text, delay := "the write did not apply: repeat the call with its cookie, as Google's clients do if their retry settings allow at least 2 attempts", time.Millisecond
+	if hasUserAgent(ctx, goUserAgent) {
+		delay = 0
+		if int(issued.entryCounts[classRepeatable]) < len(sources) {
+			text += ". From release 1.59, the Go client repeats no aggregate input or server timestamp: connect without an HTTP/2 proxy, " +
+				`or name the release, as in grpc.WithUserAgent("cbt-go/v1.60.1"), and send such entries in batches of their own`
+		}
 	}
-}
-
-func (t openedTable) issueRequestID(ctx context.Context, key []byte) (_ row.RequestID, tableID uint64, _ error) {
-	if !t.isInline {
-		return extension.IssueRequestID(ctx, t.Table, key)
-	}
-	id, tableID, isCached := extension.TryIssueRequestID(t.Table, key)
-	if !isCached {
-		return id, 0, errWouldBlock
-	}
-	return id, tableID, nil
-}
-
-// encodedError is the result of a whole call, which is encoded only once.
-type encodedError struct {
-	error
-	encoded grpcserver.Status
-}
-
-func newHandshakeError(remedy string, delay time.Duration) error {
-	const text = "the write did not apply: repeat the call with its cookie, as Google's clients do if their retry settings allow at least 2 attempts"
-	err := newRetryError(codes.Unavailable, text+remedy, delay)
-	return &encodedError{err, grpcserver.EncodeStatus(status.Convert(err))}
+	return issued, cmp.Or(grpc.SetTrailer(ctx, fields), newRetryError(codes.Unavailable, text, delay))
 }
 
 func newRetryError(code codes.Code, text string, delay time.Duration) error {

@@ -28,9 +28,6 @@ func (s *Server) checkWriteRight(ctx context.Context, table openedTable, key []b
 	if writeTime, isFound := s.writeTimes.Load(writerKey{getIdentity(ctx).Name, table.name}); isFound && time.Since(writeTime.(time.Time)) < writeRightLifetime {
 		return nil
 	}
-	if table.isInline {
-		return errWouldBlock
-	}
 	ctx, cancel := context.WithTimeout(ctx, writeRightTimeout)
 	defer cancel()
 	if _, err := table.Mutate(ctx, newEmptyMutation(key)); isTableError(err) {

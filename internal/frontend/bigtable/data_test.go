@@ -12,6 +12,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -126,6 +127,7 @@ func TestStatisticsShowWhatTheOwnerSelected(t *testing.T) {
 
 // recordingStream keeps the messages as a client with userAgent decodes them.
 type recordingStream struct {
+	bigtablepb.Bigtable_ReadRowsServer
 	userAgent string
 	responses []*bigtablepb.ReadRowsResponse
 }
@@ -134,11 +136,8 @@ func (s *recordingStream) Context() context.Context {
 	return metadata.NewIncomingContext(context.Background(), metadata.Pairs("user-agent", s.userAgent))
 }
 
-func (*recordingStream) Flush()                                        {}
-func (*recordingStream) GetQueuedBytes() int                           { return 0 }
-func (*recordingStream) WaitForQueuedBytes(context.Context, int) error { return nil }
-
-func (s *recordingStream) QueueMessage(encoded []byte, _ func([]byte)) error {
+func (s *recordingStream) SendMsg(message any) error {
+	encoded := message.(mem.Buffer).ReadOnlyData()
 	s.responses = append(s.responses, &bigtablepb.ReadRowsResponse{})
 	return proto.Unmarshal(encoded, s.responses[len(s.responses)-1])
 }

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -35,8 +34,6 @@ type entryWrite struct {
 	cookieTableID uint64
 	// hasBatchID is set if that id is one of a sequence.
 	hasBatchID bool
-	// inlineResult, unless nil, is the result of Mutation, which has been sent already.
-	inlineResult *client.BatchResult
 }
 
 // resendProtection is what keeps the resend of a call from applying twice.
@@ -88,14 +85,11 @@ func isBatchRequest(request dataRequest) bool {
 
 // MutateRow changes one row atomically.
 func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
-	return &bigtablepb.MutateRowResponse{}, getRowOutcome(s.applyWrites(ctx, request, []rowWrite{request}))
-}
-
-func getRowOutcome(writes []entryWrite, callErr error) error {
-	if callErr == nil && writes[0].Err != nil {
-		return outcomeError{writes[0].Err}
+	writes, err := s.applyWrites(ctx, request, []rowWrite{request})
+	if err == nil && writes[0].Err != nil {
+		err = outcomeError{writes[0].Err}
 	}
-	return callErr
+	return &bigtablepb.MutateRowResponse{}, err
 }
 
 // MutateRows applies each entry atomically, and those of one row in order. The reply is one
@@ -132,7 +126,7 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 	for _, index := range listOvertakenIndexes(request.Entries, outcomes) {
 		setOutcome(index, fmt.Errorf("%s: %w", outcomes[index].Status.Message, errOvertakenEntry))
 	}
-	return grpcserver.GetStream(ctx).QueueProto(&bigtablepb.MutateRowsResponse{Entries: outcomes})
+	return stream.Send(&bigtablepb.MutateRowsResponse{Entries: outcomes})
 }
 
 // applyWrites returns the write of each of sources, with its outcome, or an error of the whole call.
@@ -183,11 +177,6 @@ func (s *Server) applyWrites(ctx context.Context, request dataRequest, sources [
 }
 
 func (t openedTable) mutateRows(ctx context.Context, writes []*entryWrite) []client.BatchResult {
-	if len(writes) == 1 && writes[0].inlineResult != nil {
-		result := *writes[0].inlineResult
-		writes[0].inlineResult = nil
-		return []client.BatchResult{result}
-	}
 	if len(writes) == 1 && !writes[0].hasBatchID && !writes[0].IsMatched { // See extension.WithSharedID.
 		result, err := t.Mutate(ctx, writes[0].Mutation)
 		return []client.BatchResult{{Result: result, Err: err}}

@@ -116,9 +116,6 @@ func (t openedTable) convertTimestamp(timestamp int64, origin bigtablepb.Mutatio
 	if timestamp == serverTimestamp || fraction == 0 {
 		return timestamp, nil
 	}
-	if t.isInline {
-		return 0, errWouldBlock
-	}
 	switch hasMilliseconds, err := t.hasMilliseconds(); {
 	case err != nil || !hasMilliseconds:
 		return timestamp, err

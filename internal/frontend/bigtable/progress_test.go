@@ -47,11 +47,11 @@ func TestPositionsForNodeClientAreText(t *testing.T) {
 
 // countingStream counts the messages of a read.
 type countingStream struct {
-	recordingStream
+	grpc.ServerStream
 	messageCount int
 }
 
-func (s *countingStream) QueueMessage([]byte, func([]byte)) error {
+func (s *countingStream) SendMsg(any) error {
 	s.messageCount++
 	return nil
 }

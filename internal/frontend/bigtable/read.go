@@ -18,7 +18,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -34,7 +33,6 @@ type rowReader struct {
 	budget      *admission.Budget
 	bulkLimiter *processors.Limiter
 	plan        filter.Plan
-	ranges      []client.Range
 	isReversed  bool
 	rowLimit    int64
 	counts      bigtablepb.ReadIterationStats
@@ -43,70 +41,49 @@ type rowReader struct {
 	// lastKey is the key up to which the row set is complete, or empty.
 	lastKey  []byte
 	progress readProgress
-	// statisticsStartTime is zero unless the caller has asked for statistics.
-	statisticsStartTime time.Time
 }
 
 // ReadRows streams the rows of a row set that pass a filter.
 func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigtablepb.Bigtable_ReadRowsServer) error {
-	r, err := s.newRowReader(stream.Context(), request)
+	ctx, startTime := stream.Context(), time.Now()
+	table, err := s.openTable(ctx, request)
 	if err != nil {
 		return err
 	}
-	return r.sendRows(stream.Context())
-}
-
-// newRowReader does not block.
-func (s *Server) newRowReader(ctx context.Context, request *bigtablepb.ReadRowsRequest) (*rowReader, error) {
-	table, err := s.openTable(ctx, request)
-	if err != nil {
-		return nil, err
-	}
 	if request.RowsLimit < 0 {
-		return nil, newInvalidError("rows_limit=%d is negative", request.RowsLimit)
+		return newInvalidError("rows_limit=%d is negative", request.RowsLimit)
 	}
 	r := &rowReader{budget: s.budget, bulkLimiter: &s.bulkLimiter, isReversed: request.Reversed, rowLimit: cmp.Or(request.RowsLimit, math.MaxInt64)}
-	if request.RequestStatsView == bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
-		r.statisticsStartTime = time.Now()
-	}
 	r.table = admitDecodedRows(table.Table, s.budget, r.reserveRow)
 	r.plan, err = filter.Compile(request.Filter)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	r.ranges, err = filter.ListRanges(request.Rows, r.plan.Keys)
+	ranges, err := filter.ListRanges(request.Rows, r.plan.Keys)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	r.batchSize, r.reservation, r.writer.sendQueue = multiGetSize, s.budget.Work.NewReservation(), newSendQueue(grpcserver.GetStream(ctx))
-	r.progress, r.writer.callMemory = newReadProgress(ctx, r.ranges), &r.reservation
-	return r, nil
-}
-
-// sendRows answers the call.
-func (r *rowReader) sendRows(ctx context.Context) error {
-	err := r.admitRead(ctx, r.ranges)
+	if err := r.admitRead(ctx, ranges); err != nil {
+		return err
+	}
 	// Otherwise the owner checks the table and the families with each read.
-	if err == nil && (len(r.ranges) == 0 || !r.plan.SelectsNamedFamilies()) {
-		err = checkFamilies(ctx, r.table, chooseProbeKey(r.ranges), r.plan.NamedFamilies)
+	if len(ranges) == 0 || !r.plan.SelectsNamedFamilies() {
+		if err := checkFamilies(ctx, r.table, chooseProbeKey(ranges), r.plan.NamedFamilies); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = r.readRanges(ctx, r.ranges)
-	}
-	return r.finishRead(ctx, err)
-}
-
-// finishRead sends the rows before readErr too, so that a retry continues after them.
-func (r *rowReader) finishRead(ctx context.Context, readErr error) error {
+	r.batchSize, r.reservation, r.writer.sendQueue = multiGetSize, s.budget.Work.NewReservation(), newSendQueue(stream)
+	r.progress, r.writer.callMemory = newReadProgress(ctx, ranges), &r.reservation
 	defer r.releaseMemory(ctx)
-	err := cmp.Or(preventRetry(ctx, readErr), r.writer.queueChunks())
-	if err != nil || r.statisticsStartTime.IsZero() {
+	// The rows before an error are sent too, so that a retry continues after them.
+	err = cmp.Or(preventRetry(ctx, r.readRanges(ctx, ranges)), r.writer.flushChunks())
+	if err != nil || request.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
 		return err
 	}
 	return r.writer.sendAlone(&bigtablepb.ReadRowsResponse{RequestStats: &bigtablepb.RequestStats{
 		StatsView: &bigtablepb.RequestStats_FullReadStatsView{FullReadStatsView: &bigtablepb.FullReadStatsView{
 			ReadIterationStats:  &r.counts,
-			RequestLatencyStats: &bigtablepb.RequestLatencyStats{FrontendServerLatency: durationpb.New(time.Since(r.statisticsStartTime))},
+			RequestLatencyStats: &bigtablepb.RequestLatencyStats{FrontendServerLatency: durationpb.New(time.Since(startTime))},
 		}},
 	}})
 }

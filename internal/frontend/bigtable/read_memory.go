@@ -110,7 +110,7 @@ func (m *readMemory) reserveRow(rowBytes int) error {
 
 // checkCallerReads returns errPaused if the next message would have to wait.
 func (r *rowReader) checkCallerReads(ctx context.Context) error {
-	if r.writer.stream.GetQueuedBytes() <= sendQuotaBytes {
+	if r.writer.queuedBytes.Load() <= sendQuotaBytes {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callerTimeout)
@@ -124,7 +124,7 @@ func (r *rowReader) checkCallerReads(ctx context.Context) error {
 // waitForCaller keeps only the encoded rows until the caller has taken them.
 func (r *rowReader) waitForCaller(ctx context.Context) error {
 	r.releaseScratch()
-	r.reservation.Resize(r.writer.stream.GetQueuedBytes() + cap(r.writer.chunks))
+	r.reservation.Resize(int(r.writer.queuedBytes.Load()) + cap(r.writer.chunks))
 	if err := r.writer.flushChunks(); err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (m *readMemory) releaseScratch() {
 	m.readScratch, m.hasLargeRow = nil, false
 }
 
-// releaseMemory ends the call. Its stream would keep unread messages after that.
+// releaseMemory ends the call. gRPC would keep unread messages after that.
 func (r *rowReader) releaseMemory(ctx context.Context) {
 	if r.writer.totalBytes > sendQuotaBytes {
 		_ = r.waitForCaller(ctx) // It fails only if the stream has ended, which frees the messages.

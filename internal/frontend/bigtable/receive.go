@@ -1,20 +1,22 @@
 package bigtable
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	_ "google.golang.org/grpc/encoding/gzip" // It registers its compressor.
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -40,35 +42,60 @@ const (
 	receiveTimeout, minReceiveRate = 10 * time.Second, 256 << 10
 )
 
+// transportStream is the part of gRPC's stream that gives a message's length before
+// the peer may send the rest. ServerStream.RecvMsg would buffer the message first.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+	RecvCompress() string
+}
+
+// admittedStream is a call with one request, whose memory it reserves.
+type admittedStream struct {
+	grpc.ServerStream
+	ctx         context.Context
+	memory      admission.Reservation
+	bulkLimiter *processors.Limiter
+}
+
+// Context implements grpc.ServerStream.
+func (s *admittedStream) Context() context.Context { return s.ctx }
+
 // RecvMsg waits for the memory of the request, and then reads and decodes it.
 func (s *admittedStream) RecvMsg(request any) error {
 	ctx, message := s.Context(), request.(proto.Message)
-	length, isCompressed, err := s.ReadPrefix()
-	if err != nil {
+	source := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	var header [5]byte
+	if err := source.ReadMessageHeader(header[:]); err != nil {
 		return newReceiveError(err)
 	}
+	isCompressed, length := header[0] != 0, int(binary.BigEndian.Uint32(header[1:]))
 	if err := s.checkRequestLength(length); err != nil {
 		return err
 	}
 	if length >= minBulkRequestBytes {
-		if err := admitBulkRequest(ctx, &s.server.bulkLimiter); err != nil {
+		if err := admitBulkRequest(ctx, s.bulkLimiter); err != nil {
 			return err
 		}
 	}
-	if err := s.memory.Acquire(ctx, assumeRequestBytes(length), admissionTimeout); err != nil {
+	assumedBytes := estimateRequestBytes(length, min(length/assumedElementSpacing, maxAssumedElementCount))
+	if err := s.memory.Acquire(ctx, assumedBytes, admissionTimeout); err != nil {
 		return err
 	}
-	encoded, err := s.readAdmittedBody(length)
+	frames, err := s.readBody(source, length)
 	if err != nil {
 		return newReceiveError(err)
 	}
 	if isCompressed {
-		encoded, err = s.decompressBody(encoded)
+		frames, err = s.decompressBody(frames, source.RecvCompress())
 		if err != nil {
 			return err
 		}
 	}
-	if len(encoded) > maxSmallRequestBytes {
+	body := frames.MaterializeToBuffer(mem.DefaultBufferPool())
+	frames.Free()
+	defer body.Free()
+	if encoded := body.ReadOnlyData(); len(encoded) > maxSmallRequestBytes {
 		elementCount := rpc.CountElements(encoded, message.ProtoReflect().Descriptor())
 		if elementCount > maxElementCount {
 			return newInvalidError("request has over %d messages and list elements, or is nested over %d deep", maxElementCount, rpc.MaxNestingDepth)
@@ -77,7 +104,7 @@ func (s *admittedStream) RecvMsg(request any) error {
 			return err
 		}
 	}
-	if err := proto.Unmarshal(encoded, message); err != nil {
+	if err := proto.Unmarshal(body.ReadOnlyData(), message); err != nil {
 		return newInvalidError("decode request: %v", err)
 	}
 	return nil
@@ -89,11 +116,6 @@ func (s *admittedStream) resizeMemory(byteCount int) error {
 		return fmt.Errorf("decode a request into %d bytes: %w", byteCount, admission.ErrExhausted)
 	}
 	return nil
-}
-
-// assumeRequestBytes is the memory of a request whose elements are not counted.
-func assumeRequestBytes(length int) int {
-	return estimateRequestBytes(length, min(length/assumedElementSpacing, maxAssumedElementCount))
 }
 
 func estimateRequestBytes(length, elementCount int) int {
@@ -111,47 +133,57 @@ func newReceiveError(err error) error {
 	return status.Errorf(codes.Unavailable, "receive request: %v", err)
 }
 
-// readAdmittedBody gives up on a large body that stalls.
+// readBody gives up on a large body that stalls. The end of the call ends its read.
 // A slow body leaves its size class until it is complete, so that other calls do not wait for it.
-func (s *admittedStream) readAdmittedBody(length int) ([]byte, error) {
+func (s *admittedStream) readBody(source transportStream, length int) (mem.BufferSlice, error) {
 	if length <= maxSmallRequestBytes {
-		return s.ReadBody(s.ctx, length)
+		return source.Read(length)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, receiveTimeout+time.Duration(length/minReceiveRate)*time.Second)
-	defer cancel()
-	admittedBytes := s.memory.GetSize()
+	var frames mem.BufferSlice
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		frames, err = source.Read(length)
+		result <- err
+	}()
+	admittedBytes, timeout := s.memory.GetSize(), time.After(receiveTimeout+time.Duration(length/minReceiveRate)*time.Second)
 	var bodyMemory admission.Reservation
 	defer bodyMemory.Release()
 	for {
-		stepContext, cancelStep := context.WithTimeout(ctx, slowCallerDuration)
-		body, err := s.ReadBody(stepContext, length)
-		cancelStep()
-		switch {
-		case err == nil && bodyMemory.GetSize() > 0:
-			// A slow upload may keep the size class until bodyMemory is released.
-			return body, s.memory.AcquireWithReserve(s.ctx, admission.CompleteUploadReserve, admittedBytes, admissionTimeout)
-		case !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil:
-			return body, err
-		case s.memory.GetSize() > admission.MaxSmallBytes && s.memory.TryMoveToReserve(admission.SlowUploadReserve, callOverheadBytes+length):
-			bodyMemory = s.memory.Transfer()
+		select {
+		case err := <-result:
+			if err == nil && bodyMemory.GetSize() > 0 {
+				// A slow upload may keep the size class until bodyMemory is released.
+				err = s.memory.AcquireWithReserve(s.ctx, admission.CompleteUploadReserve, admittedBytes, admissionTimeout)
+			}
+			return frames, err
+		case <-time.After(slowCallerDuration):
+			if s.memory.GetSize() > admission.MaxSmallBytes && s.memory.TryMoveToReserve(admission.SlowUploadReserve, callOverheadBytes+length) {
+				bodyMemory = s.memory.Transfer()
+			}
+		case <-timeout:
+			return nil, fmt.Errorf("read %d bytes: %w", length, context.DeadlineExceeded)
 		}
 	}
 }
 
-// decompressBody reserves memory as the result grows.
-func (s *admittedStream) decompressBody(compressed []byte) ([]byte, error) {
-	if name := getHeader(s.ctx, encodingHeader); name != "gzip" {
-		return nil, status.Errorf(codes.Unimplemented, "request is compressed and grpc-encoding is %.20q, expected gzip", name)
+// decompressBody frees frames. It reserves memory as the result grows.
+func (s *admittedStream) decompressBody(frames mem.BufferSlice, compressorName string) (body mem.BufferSlice, _ error) {
+	compressed := frames.Reader()
+	frames.Free()
+	defer compressed.Close()
+	compressor := encoding.GetCompressor(compressorName)
+	if compressor == nil {
+		return nil, newInvalidError("request is compressed, but grpc-encoding is %q", compressorName)
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	var parts [][]byte
+	reader, err := compressor.Decompress(compressed)
 	for length := 0; err == nil; {
 		var part []byte
 		part, err = io.ReadAll(io.LimitReader(reader, admission.MaxSmallBytes))
 		if len(part) == 0 && err == nil {
-			return slices.Concat(parts...), nil
+			return body, nil
 		}
-		parts, length = append(parts, part), length+len(part)
+		body, length = append(body, mem.SliceBuffer(part)), length+len(part)
 		if err := s.checkRequestLength(length); err != nil {
 			return nil, err
 		}

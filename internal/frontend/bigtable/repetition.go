@@ -6,10 +6,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 const headerConfirmationTimeout = 10 * time.Second
@@ -31,14 +30,14 @@ func (s *Server) preventRepetition(ctx context.Context) error {
 	if s.isDirect(ctx) {
 		return nil
 	}
-	return confirmHeaders(ctx, nil)
+	return confirmHeaders(ctx)
 }
 
-// confirmHeaders sends the reply's headers with fields, and succeeds once the peer has read them.
-func confirmHeaders(ctx context.Context, fields metadata.MD) error {
+// confirmHeaders sends the reply's headers, and succeeds once the peer has read them.
+func confirmHeaders(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, headerConfirmationTimeout)
 	defer cancel()
-	if !grpcserver.GetStream(ctx).ConfirmHeaders(ctx, fields) {
+	if !pingconn.GetConn(ctx).ConfirmHeaders(ctx) {
 		return status.Errorf(codes.Unavailable, "the connection has answered no ping within %v or the deadline, so the call did not apply", headerConfirmationTimeout)
 	}
 	return nil

@@ -4,15 +4,20 @@ import (
 	"context"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 )
 
-const sendQuotaBytes = grpcserver.SendQuotaBytes
+// sendQuotaBytes is how much gRPC queues for a stream before SendMsg blocks. It is
+// also the least that a peer accepts without reading.
+const sendQuotaBytes = 1<<16 - 1
 
 const (
 	// A call that has waited slowCallerDuration for its caller moves its memory to a reserve.
@@ -37,49 +42,52 @@ func getMessageBuffer(byteCount int) []byte {
 	return make([]byte, 0, byteCount)
 }
 
-func putMessageBuffer(buffer []byte) {
-	if class := findSizeClass(cap(buffer)); class < len(messageBuffers) && cap(buffer) == messageBytes<<class {
-		messageBuffers[class].Put(&buffer)
+// passthroughCodec sends a mem.Buffer as it is.
+type passthroughCodec struct{ encoding.CodecV2 }
+
+func (c passthroughCodec) Marshal(message any) (mem.BufferSlice, error) {
+	if encoded, isEncoded := message.(mem.Buffer); isEncoded {
+		return mem.BufferSlice{encoded}, nil
 	}
+	return c.CodecV2.Marshal(message)
 }
 
-// replyStream is the sending half of a grpcserver.Stream.
-type replyStream interface {
-	Context() context.Context
-	QueueMessage(message []byte, release func([]byte)) error
-	Flush()
-	GetQueuedBytes() int
-	WaitForQueuedBytes(ctx context.Context, maxBytes int) error
-}
-
-// sendQueue accounts for the memory of a call that waits for its caller to read.
+// sendQueue tracks the messages of a stream that gRPC has not written yet, because
+// the caller does not read. It is their mem.BufferPool, so gRPC reports each one.
 type sendQueue struct {
-	stream     replyStream
-	totalBytes int
+	mem.NopBufferPool
+	stream      grpc.ServerStream
+	totalBytes  int
+	queuedBytes atomic.Int64
+	written     chan struct{}
 	// callMemory is nil, or the reservation of the goroutine that sends.
 	callMemory *admission.Reservation
 	// waitDuration is the time that the call has waited with a large callMemory.
 	waitDuration time.Duration
 }
 
-func newSendQueue(stream replyStream) *sendQueue { return &sendQueue{stream: stream} }
+func newSendQueue(stream grpc.ServerStream) *sendQueue {
+	return &sendQueue{stream: stream, written: make(chan struct{}, 1)}
+}
 
+// sendMessage encodes message into a buffer that is large enough for gRPC to report.
 func (q *sendQueue) sendMessage(message proto.Message) error {
-	encoded, err := proto.Marshal(message)
+	const minPooledBytes = 1<<10 + 1
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, minPooledBytes), message)
 	if err != nil {
 		return err
 	}
-	defer q.stream.Flush()
-	return q.queueEncoded(encoded)
+	return q.sendEncoded(encoded)
 }
 
-// queueEncoded takes ownership of message, and does not flush.
-func (q *sendQueue) queueEncoded(message []byte) error {
+// sendEncoded takes ownership of message, whose capacity is above gRPC's pooling threshold.
+func (q *sendQueue) sendEncoded(message []byte) error {
 	q.totalBytes += len(message)
-	if q.stream.GetQueuedBytes() > sendQuotaBytes {
+	if q.queuedBytes.Load() >= sendQuotaBytes {
 		defer q.beginWait()()
 	}
-	return q.stream.QueueMessage(message, putMessageBuffer)
+	q.queuedBytes.Add(int64(cap(message)))
+	return q.stream.SendMsg(mem.NewBuffer(&message, q))
 }
 
 // beginWait precedes a wait for the caller. If that is slow, callMemory leaves its size class,
@@ -105,10 +113,29 @@ func (q *sendQueue) beginWait() (endWait func()) {
 	}
 }
 
+// Put implements mem.BufferPool.
+func (q *sendQueue) Put(message *[]byte) {
+	q.queuedBytes.Add(-int64(cap(*message)))
+	if class := findSizeClass(cap(*message)); class < len(messageBuffers) && cap(*message) == messageBytes<<class {
+		messageBuffers[class].Put(message)
+	}
+	select {
+	case q.written <- struct{}{}:
+	default:
+	}
+}
+
 // waitForQueuedBytes returns nil when at most maxBytes are queued.
-func (q *sendQueue) waitForQueuedBytes(ctx context.Context, maxBytes int) error {
-	if q.stream.GetQueuedBytes() > maxBytes {
+func (q *sendQueue) waitForQueuedBytes(ctx context.Context, maxBytes int64) error {
+	if q.queuedBytes.Load() > maxBytes {
 		defer q.beginWait()()
 	}
-	return q.stream.WaitForQueuedBytes(ctx, maxBytes)
+	for q.queuedBytes.Load() > maxBytes {
+		select {
+		case <-q.written:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }

@@ -27,9 +27,8 @@ import (
 // otherwise double many times a second. The memory budget still limits the heap.
 const gatewayGCPercent = 400
 
-// A gateway keeps a processor that polls the network during a scan or a collection, and two more beside SQL.
-// Each idle one costs wakeups; see journal/gateway-speed.md.
-const minGatewayProcessorCount, minSQLGatewayProcessorCount = 2, 4
+// minGatewayProcessorCount leaves processors that poll the network during scans and collections.
+const minGatewayProcessorCount = 4
 
 type gatewayFlags struct {
 	connectionFlags
@@ -128,15 +127,13 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	minProcessorCount := minGatewayProcessorCount
 	if postgresListener != nil {
-		minProcessorCount = minSQLGatewayProcessorCount
 		defer postgres.Start(postgresListener, postgres.Config{
 			GetClient: gateway.GetCallerClient, TLS: credentials.NewListenConfig(), MemoryBytes: sqlBytes, Logger: logger,
 		}).Close()
 		logger.Info("serving SQL", "address", postgresListener.Addr().String())
 	}
-	go processors.FollowLoad(ctx, func() int { return minProcessorCount })
+	go processors.FollowLoad(ctx, func() int { return minGatewayProcessorCount })
 	if f.httpListen != "" {
 		process := nodeProcess{nodeFlags: &nodeFlags{httpListen: f.httpListen}, logger: logger, credentials: credentials}
 		httpServer, err := process.startHTTPServer()

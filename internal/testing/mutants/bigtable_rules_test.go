@@ -20,7 +20,7 @@ var bigtableMutants = []mutant{
 	},
 	{
 		"gateway: a change that is sent once waits until the proxy has the headers of its reply",
-		"frontend/bigtable/grpcserver/ping.go", "case <-ctx.Done():\n\t\treturn false", "case <-ctx.Done():\n\t\treturn true",
+		"frontend/bigtable/pingconn/pingconn.go", "case <-ctx.Done():\n\t\treturn false", "case <-ctx.Done():\n\t\treturn true",
 		"frontend/bigtable", "AfterItsHeadersHaveArrived",
 	},
 	{

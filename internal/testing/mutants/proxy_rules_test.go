@@ -14,18 +14,13 @@ var proxyMutants = []mutant{
 		"frontend/bigtable", "NoLaterTableWithTheSameName",
 	},
 	{
-		"cookie: an inline attempt takes its request id from the cookie",
-		"frontend/bigtable/inline.go", `extension.WithSharedID(write.Mutation, write.cookieID, write.cookieTableID)`, `write.Mutation`,
-		"frontend/bigtable", "InlineAndOtherAttempts",
-	},
-	{
 		"cookie: a part of a class of entries gets no ids",
 		"frontend/bigtable/cookie.go", `count != 0 && count != c.entryCounts[class]`, `false`,
 		"frontend/bigtable", "PartlyUnavailableBatch",
 	},
 	{
 		"cookie: a first attempt applies only after its caller has the cookie",
-		"frontend/bigtable/cookie.go", `confirmHeaders(ctx, fields)`, `grpcserver.GetStream(ctx).SetHeader(fields)`,
+		"frontend/bigtable/cookie.go", `confirmHeaders(ctx))`, `nil)`,
 		"frontend/bigtable", "OnceItsCallerHasTheCookie",
 	},
 	{

@@ -70,9 +70,6 @@ func (p *Plan) SelectsNamedFamilies() bool {
 	return true
 }
 
-// HasRemainder reports whether the gateway must evaluate a part of the filter.
-func (p *Plan) HasRemainder() bool { return len(p.remainder) > 0 }
-
 // ClearSelection makes the plan read whole rows and evaluate the whole filter.
 func (p *Plan) ClearSelection() { p.Selection, p.remainder = client.Selection{}, p.steps }
 

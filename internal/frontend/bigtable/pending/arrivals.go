@@ -4,7 +4,7 @@ import (
 	"time"
 	"weak"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 // arrivalTable finds a first attempt that arrives after its resend, whose record may be deleted already.
@@ -16,7 +16,7 @@ type arrivalTable struct {
 
 // arrivalSlot has the last arrival, and the last one on another connection, as offsets from startTime.
 type arrivalSlot struct {
-	connection              weak.Pointer[grpcserver.Conn]
+	connection              weak.Pointer[pingconn.Conn]
 	lastOffset, otherOffset time.Duration
 }
 

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -49,7 +51,7 @@ type Call struct {
 	digests    []Digest
 	stream     context.Context
 	streamID   uint32
-	connection *grpcserver.Conn
+	connection *pingconn.Conn
 	// expiryTime is the earliest time at which the caller's deadline may pass, or zero.
 	expiryTime time.Time
 	// confirmationDeadline is zero, or expiryTime less the longest possible delay of the request.
@@ -70,12 +72,12 @@ type Call struct {
 
 // BeginCall gives each mutation a request id that a resend will get too. For a possible resend,
 // that is the id of an unconfirmed record with its digest, if there is one.
-// ctx must be that of a call on a grpcserver.Conn. With mayIgnoreLateReply, the caller resends after its
+// ctx must be that of a call on a pingconn.Conn. With mayIgnoreLateReply, the caller resends after its
 // deadline, even if it has then acknowledged the reply.
 func (t *Tracker) BeginCall(ctx context.Context, writes []*Write, mayIgnoreLateReply bool) (*Call, error) {
-	stream := grpcserver.GetStream(ctx)
+	stream := grpc.ServerTransportStreamFromContext(ctx).(interface{ Context() context.Context })
 	c := &Call{
-		tracker: t, writes: writes, stream: stream.Context(), streamID: stream.GetID(), connection: stream.GetConn(),
+		tracker: t, writes: writes, stream: stream.Context(), streamID: pingconn.GetStreamID(ctx), connection: pingconn.GetConn(ctx),
 		finished: make(chan struct{}),
 	}
 	if deadline, hasDeadline := c.stream.Deadline(); hasDeadline {
@@ -170,11 +172,11 @@ func (t *Tracker) awaitEvent(ctx context.Context, event <-chan struct{}) bool {
 // resolveAbandonedCalls gives unconfirmed records to each of earlier that its caller may be
 // resending on connection. A caller may have left another connection without the gateway
 // noticing, so that one must answer a ping, which also delivers its cancellations.
-func (t *Tracker) resolveAbandonedCalls(ctx context.Context, connection *grpcserver.Conn, earlier map[*Call]bool) {
+func (t *Tracker) resolveAbandonedCalls(ctx context.Context, connection *pingconn.Conn, earlier map[*Call]bool) {
 	if len(earlier) == 0 {
 		return
 	}
-	probes := map[*grpcserver.Conn]<-chan struct{}{}
+	probes := map[*pingconn.Conn]<-chan struct{}{}
 	for other := range earlier {
 		if other.connection != connection && probes[other.connection] == nil && !other.isAbandoned() {
 			probes[other.connection] = other.connection.SendProbe()

@@ -12,12 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 func TestRecordIsSyncedBeforeItsWriteIsSent(t *testing.T) {
@@ -25,7 +24,7 @@ func TestRecordIsSyncedBeforeItsWriteIsSent(t *testing.T) {
 		tracker, err := Open(t.TempDir())
 		require.NoError(t, err)
 		defer tracker.Close()
-		handleCall := func(stream *grpcserver.Stream) error {
+		handleCall := func(_ any, stream grpc.ServerStream) error {
 			writes := []*Write{{Digest: 7, Mutation: client.NewMutation(nil)}}
 			call, err := tracker.BeginCall(stream.Context(), writes, false)
 			if err != nil {
@@ -49,11 +48,9 @@ func TestRecordIsSyncedBeforeItsWriteIsSent(t *testing.T) {
 			return stream.SendMsg(&emptypb.Empty{})
 		}
 		listener := bufconn.Listen(1 << 16)
-		server := &grpcserver.Server{Listener: listener, Handlers: map[string]grpcserver.Handler{"/test/Write": func(stream *grpcserver.Stream) {
-			go func() { stream.Finish(grpcserver.EncodeStatus(status.Convert(handleCall(stream)))) }()
-		}}}
-		go func() { _ = server.Serve() }()
-		defer server.Shutdown(0)
+		server := grpc.NewServer(grpc.Creds(pingconn.WrapCredentials(insecure.NewCredentials())), grpc.UnknownServiceHandler(handleCall))
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
 		connection, err := grpc.NewClient("passthrough:///gateway", grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 		require.NoError(t, err)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 const (
@@ -47,7 +47,7 @@ type Tracker struct {
 	// Each record of file belongs to one of these three. calls have not been resolved.
 	calls       map[Digest][]*Call
 	unconfirmed map[Digest][]unconfirmedRecord
-	unread      map[*grpcserver.Conn]map[Digest]*mappedRecord
+	unread      map[*pingconn.Conn]map[Digest]*mappedRecord
 	// repliedCalls are those of calls that have finished.
 	repliedCalls map[*Call]bool
 	// tick counts the intervals in which the process ran. ticked is closed at the next one.
@@ -68,7 +68,7 @@ func Open(directory string) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{
-		file: file, calls: map[Digest][]*Call{}, unconfirmed: map[Digest][]unconfirmedRecord{}, unread: map[*grpcserver.Conn]map[Digest]*mappedRecord{},
+		file: file, calls: map[Digest][]*Call{}, unconfirmed: map[Digest][]unconfirmedRecord{}, unread: map[*pingconn.Conn]map[Digest]*mappedRecord{},
 		repliedCalls: map[*Call]bool{}, tickTime: time.Now(), ticked: make(chan struct{}),
 	}
 	t.arrivals.startTime = t.tickTime

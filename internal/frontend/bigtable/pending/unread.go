@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -21,7 +21,7 @@ const unreadMarker = "unread\x00\x00"
 
 // unreadKey has a nil connection if any connection may bring the resend.
 type unreadKey struct {
-	connection *grpcserver.Conn
+	connection *pingconn.Conn
 	digest     Digest
 }
 
@@ -70,7 +70,7 @@ func (t *Tracker) matchUnread(c *Call) {
 	}
 	t.releaseClosedConnections()
 	digest := c.hashUnreadWrites()
-	for _, connection := range [...]*grpcserver.Conn{c.connection, nil} {
+	for _, connection := range [...]*pingconn.Conn{c.connection, nil} {
 		if unread := t.unread[connection][digest]; unread != nil && time.Now().After(unread.getDeadline()) {
 			c.matchedUnread = append(c.matchedUnread, unreadKey{connection, digest})
 			for index := range c.writes {
@@ -112,7 +112,7 @@ func (t *Tracker) addUnread(c *Call) error {
 }
 
 // putUnread replaces the record of an earlier equal call, whose program was evidently running.
-func (t *Tracker) putUnread(connection *grpcserver.Conn, added *mappedRecord) {
+func (t *Tracker) putUnread(connection *pingconn.Conn, added *mappedRecord) {
 	if t.unread[connection] == nil {
 		t.unread[connection] = map[Digest]*mappedRecord{}
 	}
@@ -126,12 +126,12 @@ func (t *Tracker) putUnread(connection *grpcserver.Conn, added *mappedRecord) {
 // any connection match those of a connection that broke.
 func (t *Tracker) releaseClosedConnections() {
 	for connection, records := range t.unread {
-		if connection == nil || connection.GetState() == grpcserver.StateOpen {
+		if connection == nil || connection.GetState() == pingconn.StateOpen {
 			continue
 		}
 		delete(t.unread, connection)
 		for _, unread := range records {
-			if connection.GetState() == grpcserver.StateClosedByCaller {
+			if connection.GetState() == pingconn.StateClosedByCaller {
 				t.file.freeRecord(unread)
 			} else {
 				t.putUnread(nil, unread)

@@ -1,4 +1,4 @@
-package grpcserver
+package pingconn
 
 import (
 	"context"
@@ -17,10 +17,8 @@ const (
 // sendTimes bounds when the caller began each stream, which a delay hides from the server.
 // A stream that follows the acknowledgment of a ping was begun after that ping.
 type sendTimes struct {
-	mutex sync.Mutex
-	// probeTimer is nil before StartProbing.
-	probeTimer    *time.Timer
-	probeInterval time.Duration
+	mutex        sync.Mutex
+	lastStreamID uint32
 	// bounds ascend in both fields.
 	bounds []sendTimeBound
 }
@@ -31,18 +29,20 @@ type sendTimeBound struct {
 	time     time.Time
 }
 
-// recordAck follows the acknowledgment of a ping that was sent after pingTime.
-func (s *sendTimes) recordAck(lastStreamID uint32, pingTime time.Time) {
+func (s *sendTimes) recordStream(streamID uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.probeTimer != nil {
-		s.probeTimer.Reset(s.probeInterval)
-	}
+	s.lastStreamID = max(s.lastStreamID, streamID)
+}
+
+func (s *sendTimes) recordAck(pingTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	switch last := len(s.bounds) - 1; {
-	case last >= 0 && s.bounds[last].streamID == lastStreamID:
+	case last >= 0 && s.bounds[last].streamID == s.lastStreamID:
 		s.bounds[last].time = pingTime
 	case last < 0 || pingTime.Sub(s.bounds[last].time) >= minBoundInterval:
-		s.bounds = append(s.bounds[max(0, len(s.bounds)+1-maxBoundCount):], sendTimeBound{lastStreamID, pingTime})
+		s.bounds = append(s.bounds[max(0, len(s.bounds)+1-maxBoundCount):], sendTimeBound{s.lastStreamID, pingTime})
 	}
 }
 
@@ -60,19 +60,25 @@ func (c *Conn) GetEarliestSendTime(streamID uint32) time.Time {
 }
 
 // StartProbing pings the caller whenever the connection is idle, which keeps GetEarliestSendTime recent.
-// The interval is a quarter of the shortest timeout of any ctx.
+// The interval is a quarter of the shortest timeout of any ctx. Calls must not be concurrent.
 func (c *Conn) StartProbing(ctx context.Context) {
 	interval := maxProbeInterval
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		interval = min(max(time.Until(deadline)/4, minProbeInterval), interval)
 	}
-	s := &c.sendTimes
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.probeTimer == nil {
-		s.probeInterval, s.probeTimer = interval, time.AfterFunc(interval, func() { c.SendProbe() })
-	} else if interval < s.probeInterval {
-		s.probeInterval = interval
-		s.probeTimer.Reset(interval)
+	if timer := c.probeTimer.Load(); timer == nil {
+		c.probeInterval.Store(int64(interval))
+		c.probeTimer.Store(time.AfterFunc(interval, func() { c.SendProbe() }))
+	} else if int64(interval) < c.probeInterval.Load() {
+		c.probeInterval.Store(int64(interval))
+		timer.Reset(interval)
+	}
+}
+
+// recordPingTime follows the acknowledgment of a ping that was sent after pingTime.
+func (c *Conn) recordPingTime(pingTime time.Time) {
+	c.sendTimes.recordAck(pingTime)
+	if timer := c.probeTimer.Load(); timer != nil {
+		timer.Reset(time.Duration(c.probeInterval.Load()))
 	}
 }

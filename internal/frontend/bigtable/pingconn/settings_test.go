@@ -1,4 +1,4 @@
-package grpcserver
+package pingconn
 
 import (
 	"bytes"
@@ -15,13 +15,10 @@ func TestCapturedSettingsDistinguishClientsFromProxies(t *testing.T) {
 		"nginx":   {{ID: 1}, {ID: 2}, {ID: 4, Val: 1<<31 - 1}},
 		"HAProxy": {{ID: 2}, {ID: 8, Val: 1}, {ID: 3, Val: 100}},
 	} {
-		var encoded bytes.Buffer
-		framer := http2.NewFramer(&encoded, &encoded)
-		require.NoError(t, framer.WriteSettings(captured...))
-		frame, err := framer.ReadFrame()
-		require.NoError(t, err)
+		preface := bytes.NewBufferString(http2.ClientPreface)
+		require.NoError(t, http2.NewFramer(preface, nil).WriteSettings(captured...))
 		var settings peerSettings
-		settings.identifyPeer(frame.(*http2.SettingsFrame))
+		settings.scanPreface(preface.Bytes())
 		require.Equal(t, name == "Java", settings.IsJavaLibraryPeer(), name)
 		require.Equal(t, name == "Node", settings.IsGoOrCLibraryPeer(), name)
 	}

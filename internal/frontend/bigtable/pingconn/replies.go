@@ -1,9 +1,13 @@
-package grpcserver
+package pingconn
 
 import (
+	"context"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 // maxGoAwayDelay bounds the age of the unacknowledged pings that a caller's GOAWAY confirms. A
@@ -27,6 +31,11 @@ type awaitedAck struct {
 	time       time.Time
 	streamID   uint32
 	probed     chan struct{}
+}
+
+// GetStreamID returns the HTTP/2 stream of the call with ctx, which gRPC does not export.
+func GetStreamID(ctx context.Context) uint32 {
+	return uint32(reflect.ValueOf(grpc.ServerTransportStreamFromContext(ctx)).Elem().FieldByName("id").Uint())
 }
 
 // WatchReply calls onEnd at most once, on another goroutine. isReceived is true if the caller has
@@ -77,18 +86,19 @@ func (w *replyWatcher) awaitAck(streamID uint32, probed chan struct{}) {
 	}
 }
 
-// takeDuePingNumber returns zero, or the payload of a new ping if an element of awaited has none yet.
-func (w *replyWatcher) takeDuePingNumber() uint64 {
+// appendDuePing appends a ping to frames if an element of awaited has none yet.
+func (w *replyWatcher) appendDuePing(frames []byte) []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.awaited) == 0 || w.awaited[len(w.awaited)-1].pingNumber <= w.pingCount {
-		return 0
+		return frames
 	}
 	w.pingCount++
-	return w.pingCount
+	return append(frames, encodePing(w.pingCount)...)
 }
 
-// receiveAck returns when the ping became due, or zero if no ping is outstanding with payload.
+// receiveAck ignores the pings of gRPC itself, whose payloads are zero or above pingCount.
+// For any other, it returns when the ping became due.
 func (w *replyWatcher) receiveAck(payload uint64) (pingTime time.Time) {
 	w.mutex.Lock()
 	count := 0
