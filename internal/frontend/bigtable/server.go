@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
@@ -24,7 +23,6 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
@@ -37,8 +35,6 @@ import (
 )
 
 const (
-	// maxCallCount bounds the calls in progress. Further ones are refused.
-	maxCallCount = 10_000
 	// Fixed flow control windows spare the pings that would estimate them. That of a
 	// stream bounds what a call buffers while it waits for memory.
 	streamWindowBytes, connectionWindowBytes = 64 << 10, 8 << 20
@@ -94,8 +90,7 @@ type Server struct {
 	bulkLimiter        processors.Limiter
 	// writeTimes maps a writerKey to the time.Time of its last applied write with a cookie.
 	writeTimes sync.Map
-	// callCount is the number of calls in progress.
-	callCount     atomic.Int64
+	readShedder
 	registry      *prometheus.Registry
 	callDurations *prometheus.HistogramVec
 }
@@ -131,6 +126,7 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 		return nil, fmt.Errorf("open the state directory: %w", err)
 	}
 	s.budget = cmp.Or(config.Budget, admission.NewBudget(defaultBudgetBytes))
+	s.startTime = time.Now()
 	s.registerMetrics()
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopFollowing = cancel
@@ -139,7 +135,7 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 	if config.TLS != nil {
 		security = credentials.NewTLS(config.TLS)
 	}
-	s.rpcServer = grpc.NewServer(append(listTransportOptions(), grpc.Creds(pingconn.WrapCredentials(security)))...)
+	s.rpcServer = grpc.NewServer(append(s.listTransportOptions(), grpc.Creds(pingconn.WrapCredentials(security)))...)
 	s.registerService(bigtablepb.Bigtable_ServiceDesc, &dataService{Server: s})
 	s.registerService(adminpb.BigtableTableAdmin_ServiceDesc, &adminService{Server: s})
 	s.registerService(adminpb.BigtableInstanceAdmin_ServiceDesc, &instanceService{})
@@ -152,14 +148,17 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 	return s, nil
 }
 
-func listTransportOptions() []grpc.ServerOption {
+func (s *Server) listTransportOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.MaxRecvMsgSize(maxSmallRequestBytes), // It applies only to the health service.
 		grpc.ForceServerCodecV2(passthroughCodec{encoding.GetCodecV2("proto")}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
-		// The Node client takes a stream that is reset with CANCEL for one that has all its rows.
-		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+			if err := s.checkOverload(ctx, info.FullMethodName); err != nil {
+				return ctx, err
+			}
+			// The Node client takes a stream that is reset with CANCEL for one that has all its rows.
 			if hasUserAgent(ctx, nodeUserAgent) {
 				pingconn.GetConn(ctx).AvoidCancelCode()
 			}
@@ -245,13 +244,16 @@ func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.
 	callCount := s.callCount.Add(1)
 	defer s.callCount.Add(-1)
 	if callCount > maxCallCount {
-		return status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
+		return errTooManyCalls
 	}
 	ctx, cancel := watchRevocation(stream.Context())
 	defer cancel()
 	admitted := &admittedStream{stream, ctx, s.budget.Requests.NewReservation(), &s.bulkLimiter}
 	defer admitted.memory.Release()
 	err := handler(service, admitted)
+	if err == nil {
+		s.successCount.Add(1)
+	}
 	if ctx.Err() != nil && convertError(err).Code() == codes.Unavailable {
 		return cmp.Or(authorizeCluster(ctx, pb.Right_RIGHT_NONE), err)
 	}

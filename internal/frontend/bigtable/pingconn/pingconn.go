@@ -36,11 +36,16 @@ type wrappedCredentials struct {
 }
 
 func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, info, err := w.TransportCredentials.ServerHandshake(raw)
+	socket := wrapSocket(raw)
+	secured, info, err := w.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
 		return nil, nil, err
 	}
-	return newConn(secured), info, nil
+	conn := newConn(secured)
+	if socket, isTCP := socket.(*rawSocket); isTCP {
+		socket.onRead = conn.recordRead
+	}
+	return conn, info, nil
 }
 
 // Conn is the server's end of an HTTP/2 connection.
@@ -49,6 +54,7 @@ type Conn struct {
 	replyWatcher
 	peerSettings
 	received frameScanner
+	backlog  readBacklog
 	openTime time.Time
 
 	sendTimes sendTimes
@@ -82,7 +88,7 @@ const (
 
 func newConn(base net.Conn) *Conn {
 	return &Conn{
-		Conn: wrapSocket(base), replyWatcher: replyWatcher{byStream: map[uint32]func(bool){}},
+		Conn: base, replyWatcher: replyWatcher{byStream: map[uint32]func(bool){}},
 		received: frameScanner{skipBytes: len(http2.ClientPreface)}, openTime: time.Now(),
 	}
 }
@@ -136,6 +142,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			ackPayloads = append(ackPayloads, head.value)
 		case head.frameType == http2.FrameHeaders:
 			c.sendTimes.recordStream(head.streamID)
+			c.backlog.streamCount++
 		case head.frameType == http2.FrameRSTStream && isError:
 			c.endReply(head.streamID, false)
 		case head.frameType == http2.FrameGoAway && !isError:
@@ -147,6 +154,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			c.recordPingTime(pingTime)
 		}
 	}
+	c.probeBacklog()
 	if hasGoAway {
 		c.receiveGoAway()
 	}

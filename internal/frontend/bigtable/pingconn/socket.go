@@ -8,24 +8,28 @@ import (
 	"unsafe"
 )
 
-// rawSocket reads and writes a plaintext TCP connection without telling the scheduler. These
+// rawSocket reads and writes a TCP connection without telling the scheduler. These
 // system calls cannot block, and an ordinary one wakes the runtime's monitor thread.
 type rawSocket struct {
 	net.Conn
 	descriptor    syscall.RawConn
 	reads, writes transfer
+	// onRead is nil, or follows each read of some bytes.
+	onRead func(hasWaited bool)
 }
 
 // transfer holds the arguments and results of a system call, so that none allocates a closure.
 type transfer struct {
-	buffer    []byte
-	byteCount uintptr
-	errno     syscall.Errno
-	run       func(descriptor uintptr) (isDone bool)
+	buffer       []byte
+	byteCount    uintptr
+	errno        syscall.Errno
+	attemptCount int
+	run          func(descriptor uintptr) (isDone bool)
 }
 
 func (t *transfer) bindCall(trap uintptr, mayWait bool) {
 	t.run = func(descriptor uintptr) bool {
+		t.attemptCount++
 		t.byteCount, _, t.errno = syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)))
 		return t.errno != syscall.EAGAIN || !mayWait
 	}
@@ -46,12 +50,15 @@ func wrapSocket(conn net.Conn) net.Conn {
 
 // Read implements net.Conn.
 func (s *rawSocket) Read(buffer []byte) (int, error) {
-	s.reads.buffer = buffer
+	s.reads.buffer, s.reads.attemptCount = buffer, 0
 	if err := s.descriptor.Read(s.reads.run); err != nil || s.reads.errno != 0 {
 		return 0, cmp.Or[error](err, s.reads.errno)
 	}
 	if s.reads.byteCount == 0 && len(buffer) > 0 {
 		return 0, io.EOF
+	}
+	if s.onRead != nil {
+		s.onRead(s.reads.attemptCount > 1)
 	}
 	return int(s.reads.byteCount), nil
 }

@@ -1,0 +1,88 @@
+package bigtable
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
+)
+
+// Google's clients queue calls without limit, and retry Unavailable. So a lasting overload refuses reads at their
+// headers, with a code that they do not retry. See journal/goodput.md.
+
+const (
+	// maxCallCount bounds the calls in progress. Further ones get errTooManyCalls.
+	maxCallCount = 10_000
+	// The gateway is full from fullCallCount calls. If it stays so while minTurnoverCount succeed, which in a stall none
+	// does, reads are shed for sheddingDuration, from maxSheddingCallCount calls.
+	fullCallCount, minTurnoverCount        = maxCallCount * 9 / 10, 2 * maxCallCount
+	maxSheddingCallCount, sheddingDuration = 1000, time.Second
+	// They are also shed after a quarter of their timeout in the socket, and once that has happened, after maxSheddingDelay.
+	maxSheddingDelay = 250 * time.Millisecond
+	// overloadMemory is how long a full gateway or a late read counts as evidence of overload.
+	overloadMemory = 2 * time.Second
+)
+
+var (
+	errTooManyCalls = status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
+	errShedRead     = status.Error(codes.ResourceExhausted, "the gateway is overloaded")
+)
+
+// readShedder decides which reads to refuse.
+type readShedder struct {
+	// callCount is the number of calls in progress.
+	callCount, successCount atomic.Int64
+
+	startTime time.Time
+	mutex     sync.Mutex
+	// These are offsets from startTime, until which the gateway counts as full, sheds, and has late reads.
+	fullEnd, sheddingEnd, lateEnd time.Duration
+	// fullSuccessCount is successCount when it became full.
+	fullSuccessCount int64
+}
+
+// checkOverload runs at the headers of a call, on the goroutine that reads its connection.
+func (s *Server) checkOverload(ctx context.Context, fullMethodName string) error {
+	if fullMethodName != bigtablepb.Bigtable_ReadRows_FullMethodName {
+		return nil
+	}
+	timeout := client.DefaultTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = max(time.Until(deadline), 0)
+	}
+	if !s.shouldShed(pingconn.GetConn(ctx).GetReadDelay(), timeout) {
+		return nil
+	}
+	s.callDurations.WithLabelValues("ReadRows", codes.ResourceExhausted.String()).Observe(0)
+	return errShedRead
+}
+
+func (r *readShedder) shouldShed(readDelay, timeout time.Duration) bool {
+	callCount, isLate := r.callCount.Load(), readDelay > timeout/4
+	if callCount < maxSheddingCallCount && !isLate && readDelay <= maxSheddingDelay {
+		return false
+	}
+	now := time.Since(r.startTime)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isLate || readDelay > maxSheddingDelay && now < r.lateEnd {
+		r.lateEnd = now + overloadMemory
+		return true
+	}
+	if callCount >= fullCallCount {
+		if now >= r.fullEnd {
+			r.fullSuccessCount = r.successCount.Load()
+		}
+		if r.fullEnd = now + overloadMemory; r.successCount.Load()-r.fullSuccessCount >= minTurnoverCount {
+			r.sheddingEnd = now + sheddingDuration
+		}
+	}
+	return callCount >= maxSheddingCallCount && now < r.sheddingEnd
+}

@@ -1,0 +1,42 @@
+package pingconn
+
+import "time"
+
+// A probe follows minBacklogStreamCount calls that were read without a wait for the socket.
+const minBacklogStreamCount = 64
+
+// readBacklog measures how long requests wait before they are read, which their timeouts do not show. The
+// acknowledgment of a ping waits behind them. It belongs to the goroutine that reads.
+type readBacklog struct {
+	// isBehind is set if the last read did not wait. streamCount counts the calls since the last wait or acknowledgment.
+	isBehind    bool
+	streamCount int
+	// probed is nil, or the result of a SendProbe at probeTime.
+	probed    <-chan struct{}
+	probeTime time.Time
+	delay     time.Duration
+}
+
+// GetReadDelay returns a lower bound of the time for which the current call has waited to be read. It is only for a tap handle, which runs on the goroutine that reads.
+func (c *Conn) GetReadDelay() time.Duration { return c.backlog.delay }
+
+func (c *Conn) recordRead(hasWaited bool) {
+	if c.backlog.isBehind = true; hasWaited {
+		c.backlog = readBacklog{}
+	}
+}
+
+// probeBacklog follows each read.
+func (c *Conn) probeBacklog() {
+	b := &c.backlog
+	select {
+	case <-b.probed:
+		b.streamCount, b.probed, b.delay = 0, nil, 0
+	default:
+	}
+	if b.probed != nil {
+		b.delay = time.Since(b.probeTime)
+	} else if b.isBehind && b.streamCount >= minBacklogStreamCount {
+		b.probed, b.probeTime = c.SendProbe(), time.Now()
+	}
+}
