@@ -2,7 +2,8 @@
 
 **Decision.** A gateway uses `grpc.Server` over raw socket calls. It fits `GOMAXPROCS` to its load, with at least 4, and acknowledges its callers'
 pings 250 ms late. The outage is about the native one. **The target of a read p99 within 1 ms of the native one is missed**, mostly by
-gRPC at both ends. [A transport of our own](#a-grpc-transport-of-our-own) closed a part of the gap, and was removed.
+gRPC at both ends. [A transport of our own](#a-grpc-transport-of-our-own) closed a part of the gap, and was removed. So was
+[a second one](#calls-that-run-to-completion), which missed **the target of half the CPU time**.
 
 ## Method
 
@@ -95,6 +96,48 @@ limit on the length of headers, had already needed a fix (629f4cb).
 
 At 1,650 calls a second, `grpc.Server` took 0.34 cores with a minimum of one processor and 0.58 with four, at the same median (shared machine, one run
 each). A minimum that depends on the load would save that, but no latency, and was not built.
+
+## Calls that run to completion
+
+Release 0.6.0 tried the transport again, with the goal of half of 0.5.0's CPU time. **It reached 56%.** It was to be kept only at half, since it adds about 1,100 lines of a protocol that is not our subject. a187e662 is its last state, and aa9e6f15 removed it.
+
+The transport (01d35bdc) is that of cd0f98a, with the pings of the resend records, TLS, gzip and a drain in two steps. The goroutine that reads a connection decodes a small `ReadRows` or `MutateRow`, and calls `StartGet` or `StartMutate`. The native reply's callback writes headers, message and trailers at once. A cookie handshake is answered by the reader. A call that would block continues on a goroutine, with the same code.
+
+`StartMutate` does not check the table of a shared request id, as `Mutate` does. Only this path needed that, and a test found it.
+
+It passed the gateway's tests, `.ci/clients`, `.ci/examples`, reads and writes of 12 MiB by Python and Node, and 517,000 fuzzed frame sequences.
+
+### Result
+
+`kobalt-tenth.json --api bigtable` with 30,000 meters, for 5 s without faults. Three alternating runs on an idle machine with 32 AMD EPYC cores; the host withheld up to 1.1. Only the later writes have a handshake.
+
+| Gateway | Cores | µs a call | Get p50; p99, ms | Append p99, ms |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 8.56, 8.49, 8.37 | 257 | 1.2; 6.3 | 12.0–12.8 |
+| 7a3fbb4c, at least 4 processors | 5.81, 5.75, 5.80 | 175 | 0.8–0.9; 2.9–3.7 | 7.0–8.3 |
+| The same, at least 2, as in a187e662 | 4.76, 4.83, 4.60 | 143 | 0.8–1.0; 3.2–5.3 | 7.4–10.0 |
+
+### Each change
+
+One gateway on two cores of a saturated Xeon machine, at a quarter of those rates. Each figure is its CPU time over that of `grpc.Server` in a neighboring run, so differences under 0.05 mean nothing.
+
+| Change, on top of the previous ones | Ratio | Runs |
+| --- | --- | --- |
+| The transport, with a goroutine for each call | 0.82 | 1 |
+| Gets, first rows, handshakes and writes with a cookie run inline | 0.79, while profiled | 1 |
+| One timer for a connection's deadlines, reply headers encoded once, late acknowledgments in another write | 0.64–0.72 | 4 |
+| A decoder for writes of cells (7a3fbb4c) | 0.57–0.59 | 3 |
+| At least 2 processors | 0.89–0.99 of the previous | 3 |
+| The same with only single-row reads | 0.52–0.54 | 3 |
+| A decoder for gets, not committed; only reads | 0.53–0.54 | 3 |
+| At least 1 processor, not committed; only reads | 0.54–0.61 | 3 |
+| That decoder, headers without a map, pooled readers, and no context for a write, which would be unsafe; not committed | 0.52–0.59, against 0.58–0.60 | 3 |
+
+### The floor
+
+A call is two reads, two writes and two wakeups, and a handshake half as much again. In the profile of the inline version, system calls took a third of the time and the scheduler a sixth, with some overlap: about 55 of 128 µs. The rest is flat. Protobuf had 8%, allocation 9%, HPACK 8%, contexts 4% and scans 3%, and no function of ours had 1% by itself.
+
+I had expected the handoffs to be most of the cost. But the same get costs about 25 µs with its server in a closed loop, and creating a context took 2.7 µs in that profile. I infer that each wakeup finds cold caches, so the time follows the amount of code on the path. Half would need a shorter path still, or one thread for both sockets.
 
 ## What linking Google's client costs
 

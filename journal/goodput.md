@@ -1,6 +1,6 @@
 # Goodput under overload
 
-**Decision.** One queue, `admission.Queue`, decides which work starts and which cannot meet its deadline. It runs at a server's limiters for scans and batches, at the waits for memory, at a gateway's limiter, and at the windows that keep the excess in the Go client. It replaces the limiter's own queue, the list of waiters for memory, and the [client's refusal behind a slow probe](overload.md#a-second-collapse-on-one-core). **Single-row calls beyond a gateway's own cores still collapse**, and [other targets are missed](#what-remains).
+**Decision.** One queue, `admission.Queue`, decides which work starts and which cannot meet its deadline. It runs at a server's limiters for scans and batches, at the waits for memory, at a gateway's limiter, and at the windows that keep the excess in the Go client. It replaces the limiter's own queue, the list of waiters for memory, and the [client's refusal behind a slow probe](overload.md#a-second-collapse-on-one-core). **A gateway [sheds single-row reads](#single-rows-through-a-gateway), but misses the target by far**, and [other targets are missed](#what-remains).
 
 ## Problem
 
@@ -81,6 +81,26 @@ The [open question](event-loop-check.md#fairness) was repeated with `GOMAXPROCS=
 
 With the client's windows, the loop's complete runs were better than the run of 0.5.0 in their round. The further queue was better in one series and worse in the other, and was not kept. The generators lagged by up to 1.5 s.
 
+## Single rows through a gateway
+
+Google's clients queue without limit, retry `Unavailable`, and gRPC's timeout counts from the gateway's read. A stream limit would only move that queue. So a lasting overload refuses reads at their headers, with `ResourceExhausted` (dfcf4b62). There are two signals:
+
+- A connection that is read without a pause sends a ping, whose acknowledgment waits behind the requests. Reads are shed once that has taken a quarter of their timeout.
+- With many connections or slow servers, calls accumulate instead. Once 9,000 stay in progress while 20,000 succeed, reads are shed from 1,000 calls for a second. A stall completes no calls, so its callers still get `Unavailable`. A fixed limit of 1,000 failed a closed loop of 4,096 callers.
+
+Google's Go client costs more than the gateway, so `gateway_frames` sends frames itself. The rows with `grpc.Server` are from a saturated machine, and the others are single runs on an idle one, with [the removed transport](gateway-speed.md#calls-that-run-to-completion).
+
+| Gateway | Capacity, gets a second | Load | Goodput, % | p99 from 2 s after the load |
+| --- | --- | --- | --- | --- |
+| `grpc.Server`, before | 19,000 | 2 times | 15, 14 | 19 to 23 s |
+| **`grpc.Server`, shedding** | 17,000 | 2 times | 47, 54, 39 | 4 to 5 ms |
+| | | 5 times | **15** | **3.7 s** |
+| Our own transport, shedding | 40,000 to 43,000 | 2 times | 75 | 9 ms |
+| | | 5 times | 30 | 9 ms |
+| The same, from Google's Go client on one connection | 10,600 | 2.1 times | **0** | 3.6 s |
+
+**The target of 80% is missed.** Five times the capacity leaves that much only if a refusal costs under a twentieth of a get. Our transport's took about 1.2 µs, which would do, but its served gets cost twice as much as in the closed loop; the cause was not found. The rates of `grpc.Server` imply that its refusal costs a fifth of a get or more. Google's client reached only a quarter of the gateway's capacity, so its queue is probably its own, where no server can shed.
+
 ## Review
 
 A reader who had written none of this found five cases that 0.5.0 served. Each has a test in simulated time that fails without its fix.
@@ -103,7 +123,7 @@ A crash or a silent server, while calls wait for windows, failed none of them an
 
 ## What remains
 
-- **Single rows through a gateway that lacks cores: 0% at about twice the capacity.** Google's clients queue without limit, gRPC's timeout counts from the gateway's read, and a refusal costs a large part of a get. A stream limit would only move that queue. Refusing at the headers while the socket has a backlog might help up to about twice the capacity, and was not built.
+- Single-row writes beyond a gateway's own cores are not shed, and were not measured.
 - A large frame that waits for memory delays the gets behind it on its connection.
 - An overload too short to miss a deadline is served in full, so its own calls can outlast it by half their timeout. Without a deadline, 4 s at five times the capacity had 109% of goodput, but the p99 of later scans was **5.3 s**: in a client's queue with two turns a second, some miss their chance to pass. It was 22 s, after 6 s of load, while only the last 0.5 s counted as recent.
 - Gets from disk and single writes that wait for the log shrink no window. Their queues are bounded by memory and by the log's 2 s.
