@@ -18,7 +18,8 @@ const (
 	slowReplyTimeout   = 20 * time.Second
 	slowServerDuration = time.Minute
 	// delayPerStalledCall spaces the passes over the stalled calls, of which an overload leaves thousands.
-	delayPerStalledCall = 50 * time.Microsecond
+	// A pass costs about 0.6 µs a call, and a process may have hundreds of clients.
+	delayPerStalledCall = 500 * time.Microsecond
 )
 
 // watchdog follows all of a client's calls in flight with one timer, so that a late reply
