@@ -86,3 +86,45 @@ With 1,000 tables a client, the longest get at a crash took 87 ms, and with the 
 | A shorter stall timeout | The poll or the watch brings the routes without any stall. Earlier probes only load the takeover. |
 | A generator that keeps one thread | 266 to 601 slow reads of the survivors, against 234 to 459 (scaled, three alternating runs). The generator is unchanged. |
 | Always eight processors, so that a takeover does not stop the world | 231 to 318 in the same runs, for 3% more CPU. |
+
+## A second timeline
+
+**Result.** Several waits and bursts are gone, but an ordinary crash is not measurably cheaper. What remains is the clients' own work, on threads that are three quarters busy.
+
+A temporary build recorded about 25 functions, each process's CPU time every 10 ms, and each slow read. It ran the slice with TLS at its full rates, with 20 or 40 readings a meter, on 32 cores. In three of four runs the host withheld about three cores, and over a sixth of all reads were slow. The table is the fourth, one fault each, in which it withheld one. That build was a7d3e435, with feeds at 128 KiB and generators that keep one thread.
+
+| ms after the fault | Crash | Pause |
+| --- | --- | --- |
+| The fence begins; commits | 1; 4 | 75; 78 |
+| The seals have answered | 2 | 80 |
+| The tail has three copies | 10 | 91 |
+| The activation commits | 14 | 94 |
+| The servers have the routes | 18 | 96 |
+| The last region is open | 30 | 110 |
+| The clients have the routes: median; last | 28; 51 | 109; 145 |
+| Longest read | 57 | 163 |
+| Slow reads; those sent over 5 ms late | 6,000; 3,500 | 15,800; 11,100 |
+
+The crash cost the generators about 180 µs a client, of which applying the routes is 40. The silence timeouts were 58 to 67 ms. A pause leaves a quarter of 96 ms of requests to resend, and the generators have a quarter of their time spare. With the least timeout that gives about 110 ms, so **100 is out of reach with these generators**. A hedge is still not built: the regions open no earlier than the median client has its routes.
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| The seals can answer before the fence. With only two answers, the recovery then waited 20 ms for the failed writer. | 318cee62 | The seals of such a crash took 23 ms before, and 2 after (one trace each). |
+| An activation gave up after 20 ms without the confirmation or a successor's recent reply. | 191e7b70 waits for the first, renews old replies, and adds 0.1 ms a region for them. | With 8,000 regions and three busy loops on each core, one of four crashes used batches before, and none of three after. Those took 3.6 to 6.8 s and 2.5 to 5.8. Without the loops they take 0.47 to 0.78 s, most of it the three mirrors on one core, at 14 µs a region. |
+| Renewals and closes fell within 200 ms. A stall that had ended caused a probe, and probes dialed the killed process. | dcd6ab31 | Not resolved |
+| Each promotion wrote a log line, one at a time. | 18d9d62f | Not resolved |
+| Watches reported a clean stop at once, and polls within 200 ms. | f1d5fdb3 spreads both. A stop with clients takes up to 550 ms longer. | 800 clients in one process, three alternating runs with a spread of 1 s: slow reads 420 to 671, then 51 to 92; longest 51 to 67 ms, then 17 to 22. |
+| A client passed over all its stalled calls every 20 to 50 ms. | It waits 0.5 ms for each, up to 200. | 100 clients whose servers were stopped for 14 s: 1.1 to 1.8 cores, then 0.7 to 1.3 (three runs each). |
+
+The first four together, with one generator of 133 clients on five cores and 12 crashes each in three alternating runs: the longest read was 24 to 43 ms before and 25 to 42 after, and the slow reads 35 to 149 and 38 to 301.
+
+**The false failover on [18 machines](returning-servers.md#eighteen-machines)** was not reproduced. Their network is a tunnel on the servers' own cores, so bulk transfers can delay heartbeats. That run's crash came one second after an eviction, when regions lack standbys. Locally, a crash one second after another caused 11 and 17 log copies within 300 ms, against at most two. A successor now announces a timeout of 250 ms for one second (a7d3e435), which leaves its lease and its own accusations unchanged. If it does fall silent in that second, its failover begins up to 200 ms later. The generators' CPU on those machines was measured before any change of this file. With 18 local servers and 333 clients it now rose by a tenth for 400 ms, on saturated cores.
+
+| Not kept | Why |
+| --- | --- |
+| The first probe after 100 ms | A client that loses both its poll and its watch with a rack waits 60 ms longer. |
+| No renewal for 50 ms after a failover | No gain in six crashes. The extra answers were probably those of abandoned watches. |
+| No copy of the tail to the unfenced writer | It saves a sync, but a paused writer may be the only third machine. |
+| `isExpired` in the first attempt | It matters only with under three live machines, where it costs one more round of seals. |
+
+Feeds at 128 KiB had promotions of 2 ms against 8 to 18, but on a calmer host, and their CPU was not measured. In a large cluster a successor often has no connection to the failed log's holders. That dial is on the path, and was not measured either.

@@ -70,7 +70,7 @@ Four servers with one core each. Five scripts ran side by side on separate cores
 | Longest get meanwhile, ms | 70; 96; 175 | 795; 936; 1,006 |
 | Longest get at a crash with 8,000 regions a server, six runs, ms | 463 to 696 | 475 to 753 |
 
-The capacity for scans of unflushed rows is 9 to 25% lower, which is not traced. On a busy machine, three of five crashes with 8,000 regions fell back to the reassignment in batches, and took 2.1 to 3.4 s. That is not traced either.
+The capacity for scans of unflushed rows is 9 to 25% lower, which is not traced. On a busy machine, three of five crashes with 8,000 regions fell back to the reassignment in batches, and took 2.1 to 3.4 s, which [a longer wait](crash-herd.md#a-second-timeline) addresses.
 
 ## What limits it now
 
