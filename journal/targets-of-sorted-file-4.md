@@ -4,7 +4,7 @@ The sizes, the writes, seven years and the uploads meet their targets. Three tar
 
 ## Method
 
-Sizes are exact. Times are the engine's CPU time on one core of a busy Intel machine, from `BenchmarkReadings` in `merge` and `BenchmarkFile` in `sstable`. Each is the lowest of 180 short runs in three rounds, or of 36 for the inputs without a target. **The slowest runs took 1.7 to 3 times as long,** and no idle machine has timed this code. Uncached files are in memory, so their figures omit the system call.
+Sizes are exact. Times are the engine's CPU time on one core of a busy Intel machine, from `BenchmarkReadings` in `merge` and `BenchmarkFile` in `sstable`. Each is the lowest of 180 short runs in three rounds, or of at least 36 for the inputs without a target. **The slowest runs took 1.7 to 3.5 times as long,** and no idle machine has timed this code. Uncached files are in memory, so their figures omit the system call.
 
 ## Targets
 
