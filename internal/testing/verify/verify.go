@@ -71,6 +71,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	} else if err := os.Mkdir(options.Directory, 0o755); err != nil {
 		return nil, err
 	}
+	options.Load.HasReadings = true
 	if len(options.Load.Client.Seeds) > 0 {
 		return runOnExistingCluster(ctx, options)
 	}

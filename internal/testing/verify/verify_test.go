@@ -37,6 +37,7 @@ func TestSeededFaultsBreakNoPromise(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, report.Violations)
 			require.Positive(t, report.OperationCounts[history.KindProbe])
+			require.Positive(t, report.OperationCounts[history.KindQuery])
 			require.NotEmpty(t, report.FaultCounts)
 		})
 	}

@@ -51,7 +51,7 @@ func listKindsWithoutSuccess(recorded *history.History) (violations []Violation)
 			}
 		}
 	}
-	for _, kind := range []history.Kind{history.KindGet, history.KindMutate, history.KindScan, history.KindDeleteRange, history.KindRegionAction} {
+	for _, kind := range []history.Kind{history.KindGet, history.KindMutate, history.KindScan, history.KindDeleteRange, history.KindRegionAction, history.KindQuery} {
 		isRequired := kind == history.KindGet || kind == history.KindMutate || attemptCounts[kind] >= minAttemptCount
 		if isRequired && successCounts[kind] == 0 {
 			violations = append(violations, Violation{PromiseAvailability, fmt.Sprintf("none of the workers' %d calls of kind %s succeeded", attemptCounts[kind], kind)})

@@ -23,6 +23,8 @@ const (
 	PromiseOwnership    = "P4"
 	PromiseNoReturn     = "P5"
 	PromiseAvailability = "availability"
+	// PromiseQuery is broken by a wrong result of SQL, an aggregate or a scan by key time.
+	PromiseQuery = "query"
 	// PromiseReplication is broken by a status that reports copies which the disks lack.
 	PromiseReplication = "replication"
 	// PromiseNoError is broken by an unexpected error or process exit.
@@ -71,6 +73,9 @@ func CheckHistory(recorded *history.History, options Options) Result {
 		operation := &recorded.Operations[index]
 		if operation.Outcome == history.OutcomeError {
 			report(PromiseNoError, operation, "unexpected error")
+		}
+		if operation.Outcome == history.OutcomeWrongAnswer {
+			report(PromiseQuery, operation, "the writes contradict the result")
 		}
 		if problem := findPartialRow(operation); problem != "" {
 			report(PromiseAtomicity, operation, problem)
@@ -132,7 +137,7 @@ func describeOperation(operation *history.Operation) string {
 		subject = fmt.Sprintf("%s -> %+v", operation.Key, operation.Row)
 	case history.KindMutate:
 		subject = fmt.Sprintf("%s %+v -> %+v", operation.Key, operation.Mutation, operation.Result)
-	case history.KindRegionAction:
+	case history.KindRegionAction, history.KindQuery:
 		subject = operation.Key
 	default:
 		subject = fmt.Sprintf("%+v", operation.Range)

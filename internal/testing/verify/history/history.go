@@ -25,6 +25,8 @@ const (
 	KindMutate      Kind = "mutate"
 	KindDeleteRange Kind = "delete_range"
 	KindScan        Kind = "scan"
+	// KindQuery reads the table with a schema. Key describes the call, and the load checks the result.
+	KindQuery Kind = "query"
 	// KindRegionAction is an administrative call such as a move or a split, which Client names.
 	KindRegionAction Kind = "region_action"
 )
@@ -42,6 +44,8 @@ const (
 	OutcomeRefused Outcome = "refused"
 	// OutcomeUnknown is a write that may have applied, or may still apply.
 	OutcomeUnknown Outcome = "unknown"
+	// OutcomeWrongAnswer is a query whose result the acknowledged writes contradict.
+	OutcomeWrongAnswer Outcome = "wrong_answer"
 	// OutcomeError is an error that no valid request may get.
 	OutcomeError Outcome = "error"
 )

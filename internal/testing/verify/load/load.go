@@ -55,6 +55,8 @@ type Options struct {
 	OpenStore func(config client.Config, tableName, gatewayAddress string, clientIndex int) (Store, error)
 	// GatewayAddress goes to OpenStore.
 	GatewayAddress string
+	// HasReadings adds a table with a schema, and checks SQL, scans by key time and aggregates on it.
+	HasReadings bool
 }
 
 // Load is a running workload.
@@ -75,6 +77,8 @@ type Load struct {
 	tableSession session
 	// changes is nil if the table gets no change retention.
 	changes *changeChecker
+	// readings is nil without Options.HasReadings.
+	readings *readings
 	// regionCount estimates the number of regions from the completed actions.
 	regionCount atomic.Int32
 	stores      []Store
@@ -184,7 +188,9 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	l.regionCount.Store(initialRegionCount)
 	for range regionActorCount {
 		actionRandom := forkRandom()
-		l.regionActions.Go(func() { l.runRegionActions(ctx, actionRandom) })
+		l.regionActions.Go(func() {
+			l.runRegionActions(ctx, actionRandom, l.administrator.Table(l.options.Table), l.popularKeys, &l.regionCount)
+		})
 	}
 	// The second client's connections fail.
 	for index, store := range l.stores[1:min(len(l.stores), 3)] {
@@ -193,6 +199,9 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	}
 	snapshotRandom := forkRandom()
 	l.tasks.Go(func() { l.runSnapshotChecks(ctx, snapshotRandom) })
+	if l.options.HasReadings {
+		return l.startReadings(ctx, forkRandom)
+	}
 	return nil
 }
 
@@ -298,6 +307,9 @@ func (l *Load) Finish(ctx context.Context) *history.History {
 		}
 		if err == nil && l.changes != nil && l.changes.model != nil {
 			err = l.changes.catchUp(ctx)
+		}
+		if err == nil && l.readings != nil {
+			err = l.readings.checkAllRows(ctx, l.administrator)
 		}
 		return err
 	})

@@ -88,6 +88,8 @@ func classifyError(err error) history.Outcome {
 	switch {
 	case err == nil:
 		return history.OutcomeOK
+	case errors.Is(err, errWrongAnswer):
+		return history.OutcomeWrongAnswer
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return history.OutcomeUnknown
 	case errors.Is(err, errDroppedFamily), errors.Is(err, errAbandoned), errors.Is(err, errExpectedRefusal):

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -68,10 +69,9 @@ func (l *Load) runRegionAction(action, detail string, call func(context.Context)
 	return err == nil
 }
 
-func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
-	table := l.administrator.Table(l.options.Table)
+func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand, table *client.Table, keys []string, regionCount *atomic.Int32) {
 	for clock.Sleep(ctx, drawPause(random, regionActionPeriod*l.options.ThinkTime)) {
-		key := l.popularKeys[random.IntN(len(l.popularKeys))]
+		key := keys[random.IntN(len(keys))]
 		runOnRegion := func(action string, call func(context.Context, []byte) error) bool {
 			return l.runRegionAction(action, key, func(ctx context.Context) error { return call(ctx, []byte(key)) })
 		}
@@ -91,13 +91,13 @@ func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 				change = client.TableChange{DropFamilies: []string{unusedFamily}}
 			}
 			l.runRegionAction("alter", "", func(ctx context.Context) error { return table.Alter(ctx, change) })
-		case random.IntN(2*targetRegionCount) >= int(l.regionCount.Load()):
+		case random.IntN(2*targetRegionCount) >= int(regionCount.Load()):
 			if runOnRegion("split", table.SplitRegion) {
-				l.regionCount.Add(1)
+				regionCount.Add(1)
 			}
 		default:
 			if runOnRegion("merge", table.MergeRegion) {
-				l.regionCount.Add(-1)
+				regionCount.Add(-1)
 			}
 		}
 	}

@@ -1,0 +1,51 @@
+package load
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueryResultsAreCheckedAgainstWrites(t *testing.T) {
+	// The query lasts from 10 to 20. Row 0 was overwritten before it, row 1 is overwritten during it,
+	// row 2 has a deletion with an unknown outcome, and row 3 is inserted after it.
+	r := &readings{}
+	r.writes[0] = []readingWrite{{100, 1, 2}, {101, 3, 4}}
+	r.writes[1] = []readingWrite{{2000, 1, 2}, {2001, 9, 15}}
+	r.writes[2] = []readingWrite{{30, 1, 2}, {0, 3, notAcknowledged}}
+	r.writes[3] = []readingWrite{{}, {400, 21, 22}}
+	rows := queryShape{meters: [2]int{0, 1}, times: [2]int{0, 4}, metersPerGroup: 1, timesPerGroup: 1, order: 1}
+	total, latest := rows, rows
+	total.timesPerGroup, latest.isLatestOnly = timeCount, true
+	first, second, third := queryResult{0, 1, 101, 101}, queryResult{1, 1, 2000, 2000}, queryResult{2, 1, 30, 30}
+	for name, testCase := range map[string]struct {
+		shape   queryShape
+		results []queryResult
+		isRight bool
+	}{
+		"states before the concurrent writes": {rows, []queryResult{first, second, third}, true},
+		"states after the concurrent writes":  {rows, []queryResult{first, {1, 1, 2001, 2001}}, true},
+		"omitted row":                         {rows, []queryResult{first, third}, false},
+		"repeated row":                        {rows, []queryResult{first, second, second}, false},
+		"wrong order":                         {rows, []queryResult{second, first}, false},
+		"overwritten value":                   {rows, []queryResult{{0, 1, 100, 100}, second}, false},
+		"partial update":                      {rows, []queryResult{first, {1, 1, 2000, 2001}}, false},
+		"later write":                         {rows, []queryResult{first, second, {3, 1, 400, 400}}, false},
+		"row outside the selection":           {rows, []queryResult{first, second, {4, 1, 1, 1}}, false},
+		"last row":                            {latest, []queryResult{second}, true},
+		"earlier row as the last":             {latest, []queryResult{first}, false},
+		"two last rows":                       {latest, []queryResult{second, third}, false},
+		"lowest total":                        {total, []queryResult{{0, 2, 2101, 2101}}, true},
+		"highest total":                       {total, []queryResult{{0, 3, 2132, -1}}, true},
+		"sum too low":                         {total, []queryResult{{0, 2, 2100, 2100}}, false},
+		"sum too high":                        {total, []queryResult{{0, 3, 2133, 2133}}, false},
+		"count too high":                      {total, []queryResult{{0, 4, -1, -1}}, false},
+		"omitted group":                       {total, nil, false},
+	} {
+		if err := r.checkResults(testCase.shape, testCase.results, 10, 20); testCase.isRight {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorIs(t, err, errWrongAnswer, name)
+		}
+	}
+}
