@@ -103,7 +103,7 @@ A temporary build recorded about 25 functions, each process's CPU time every 10 
 | The last region is open | 30 | 110 |
 | The clients have the routes: median; last | 28; 51 | 109; 145 |
 | Longest read | 57 | 163 |
-| Slow reads; those sent over 5 ms late | 6,000; 3,500 | 15,800; 11,100 |
+| Slow reads; those sent over 5 ms late | 6,000; 3,500 | 15,700; 11,100 |
 
 The crash cost the generators about 180 µs a client, of which applying the routes is 40. The silence timeouts were 58 to 67 ms. A pause leaves a quarter of 96 ms of requests to resend, and the generators have a quarter of their time spare. With the least timeout that gives about 110 ms, so **100 is out of reach with these generators**. A hedge is still not built: the regions open no earlier than the median client has its routes.
 
