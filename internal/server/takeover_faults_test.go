@@ -214,6 +214,7 @@ func TestCountersSurviveFaultsDuringTakeovers(t *testing.T) {
 				cancel()
 				load.Wait()
 				faults.cluster.Store(nil)
+				time.Sleep(time.Second) // An interceptor in progress may still start a delayed commit.
 				faults.delayedCommits.Wait()
 				t.Logf("activations=%d, increments of counter 0=%d", faults.activationCount.Load(), acknowledged[0].Load())
 				require.NotZero(t, acknowledged[0].Load())
