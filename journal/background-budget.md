@@ -47,3 +47,27 @@ Three servers on an idle 8-core virtual machine. The first two columns have 3 mi
 | And eight processors instead of two (kept) | 0.8–0.9 | 2.0 | 4.6 | 2.4–3.1; 0.3–0.4 |
 
 Beside three gets a second it is still 2.5 times slower than without. The rate's rise from 64 MiB/s is a part of so short a run; the rest was not traced.
+
+## Beside the main job
+
+The target is at most twice the calm read p99. Four servers with four cores each served the operations of `kobalt-tenth.json` at 5,500 a second each, through `regiondb bench --cluster`. The generators and the bulk commands had other cores of an otherwise idle virtual machine with 32 AMD EPYC cores and one disk. These are the get p99s of single seconds, in milliseconds, over three runs of 41e3deeb:
+
+| Beside | Get p99 | Target |
+| --- | --- | --- |
+| Nothing | 0.55 to 0.9, and 1.3 and 1.8 once each | |
+| A grouped aggregate of 10 million rows, repeated | 1.0 to 1.3 | Met |
+| An export, repeated | 0.6 to 0.8 | Met |
+| The repair of a wiped server with 140 MB, with its start and the return of its regions | 0.6 to 2.5 | **Missed** |
+| The uploads of `import --bulk`, 10 million rows in about 4 s | 1.0 to 4.6 | **Missed** |
+| The same at fefa9752, with the limit below | 1.0 to 3.7 | **Missed** |
+
+The budget bounds a mean rate, so several uploads woke at one timer tick and occupied every processor. Beside reads, their steps now share a quarter of the processors (07cfb186). One server on three cores of a busy Intel machine took all reads and twelve regions of an import of 5 million rows, in three alternating runs. The calm p99 was 0.3 ms.
+
+| | Worst seconds of the uploads, ms | Import, s |
+| --- | --- | --- |
+| Without the limit | 0.88, 0.85, 0.64; 1.18, 0.84, 0.45; 0.83, 0.65, 0.62 | 6.9; 8.2; 7.1 |
+| With it | 0.60, 0.49, 0.35; 0.35, 0.33, 0.33; 0.93, 0.36, 0.34 | 9.8; 8.1; 7.5 |
+
+So the first machine has another cause, which is not traced. On the second, an import caused at most two collections.
+
+On the second machine, a repair of about 600 MB from one source had a p99 of at most 0.53 ms after the second of the crash, against 0.3 ms, in a quiet run. Each copied byte was garbage on that source: 610 MB in 7 s, and two collections a second. With pooled chunks (e7098fe6) it had no collection in 7 s; that run's worst second had 1.3 ms, and the others at most 0.44.

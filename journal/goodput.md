@@ -68,7 +68,7 @@ One server on two cores answered 4,000 gets a second. Get p99 in milliseconds, o
 | An aggregate of numbers with 64 digits | 1.7, 1.7, 2.1 | **5.0 to 11** |
 | `import --bulk`, with the replicas on the generator's core | 1.5 to 3.6 | **5.7, 5.7, 6.6** |
 
-Nothing was changed for these. A scan leaves half of the processors idle, and harms reads only if it allocates: the long numbers caused three collections a second. Repair and SQL were not measured.
+Nothing was changed for these. A scan leaves half of the processors idle, and harms reads only if it allocates: the long numbers caused three collections a second. [The main job beside them](background-budget.md#beside-the-main-job) was measured later. SQL was not.
 
 ## The event loop's fairness
 
@@ -114,6 +114,40 @@ A reader who had written none of this found five cases that 0.5.0 served. Each h
 | Held calls that met a full send queue | They failed at once, as if shed | They are retried, as other calls are |
 
 A crash or a silent server, while calls wait for windows, failed none of them and applied each write once.
+
+## Where a get waits beside batches
+
+The gets' p99 was 244 to 569 ms beside batches at 1.5 times their capacity, all from one process. Three further streams located the wait: gets from another process, gets on other connections of the same process, and calls that send nothing. Single runs, with 64 clients and three servers on one to three cores; p99 in milliseconds:
+
+| Load and code | Same connections | Other connections | No request | Other process |
+| --- | --- | --- | --- | --- |
+| Batches, 1.5 times; a core for each server, and a contended client | 229 | | | 13 |
+| Batches, 1.5 times; two cores for the servers, two for the client | 64 | 53 | 37 | 22 |
+| A batch allocates its entries after its turn, and a refused one has one error (b09c9f5c) | 40 | 48 | 19 | 19 |
+| Multi-gets, 5 times, with that change; one core for the servers | 864 | 74 | 31 | 98 |
+| A queued frame weighs about as much as a get (922737ea) | 88 | 68 | 30 | 78 |
+
+- **Beside batches, the wait is in the client's process.** Thousands of waiting batches made each garbage collection last 100 to 170 ms, in every 0.7 s. The library's part of that heap is gone; the caller's mutations remain.
+- **Beside multi-gets, it was in the socket.** A quantum read one frame, so the backlog never reached the limiter, whose wait the replies report.
+- **Batches took seconds while the client shed load.** A wide window admitted dozens, which then waited for another server as begun work. A window now admits one more turn than it has calls in flight (0e3ebf72): the median fell from 661 to 548 ms, and the p99 stayed at 3 s, which is not traced. Three alternating runs showed no change of the goodput of multi-gets or aggregates. Treating those batches as new work instead gained nothing.
+
+An otherwise idle virtual machine with 32 AMD EPYC cores ran six loads side by side on separate cores, in three alternating runs. The first has four servers with a core each, and two cores for the client and the coordinators. The others are `BenchmarkOverload`. fefa9752 also has other changes.
+
+| | ab3b0656 | fefa9752 | Target |
+| --- | --- | --- | --- |
+| Get p99 beside batches at 1.5 times, ms | 527; 640; 531 | 228; 279; 238 | 50: **missed** |
+| Get p99 beside batches at 5 times, ms | 622; 441; 97 | 29; 32; 31 | |
+| Get p99 beside multi-gets at 5 times, ms | 2,680; 452; 504 | 268; 189; 116 | |
+| Goodput of multi-gets, % | 68; 95; 82 | 74; 79; 89 | 80 |
+| Of batches | 94; 78; 89 | 82; 83; 61 | 80 |
+| Of counts | 80; 92; 89 | 74; 77; 95 | 80 |
+| Of aggregates | 76; 81; 84 | 61; 53; 92 | 80 |
+| Of scans | 100; 100; 100 | 98; 92; 88 | 80 |
+| Calls pending 2 s after any of those loads | 343; 0; 6,284 | 0; 0; 0 | 0: met |
+
+**Only scans reached 80% in every run.** The capacities differed by up to 40% between runs, probably because the loads disturbed each other: counts and aggregates completed about as many calls a second on both sides. One load at a time, on four cores of a busy machine, the later code gave 87 to 96% for multi-gets and 84 to 100% for aggregates in five runs, and 85 and 88% for batches. The first row's client is probably short of cores, by its cost of one core for 1,100 offered batches a second; its use was not recorded there.
+
+Counts of 5,000 rows on two cores, a second, in three alternating runs: 2,708, 2,502 and 2,603 unflushed, against 1,507, 1,135 and 1,162 for 0.5.0. Flushed, they reach 3,816, 3,455 and 3,773 against 4,467, 3,940 and 3,961, which is 5 to 15% less.
 
 ## Wrong guesses
 
