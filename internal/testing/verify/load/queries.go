@@ -170,7 +170,7 @@ func callTable(ctx context.Context, table *client.Table, name string, shape quer
 	times := client.TimeRange{Start: getReadingSeconds(shape.times[0]) * 1e6, End: getReadingSeconds(shape.times[1]) * 1e6}
 	switch name {
 	case "Scan":
-		options := client.ScanOptions{Reverse: shape.order < 0, KeyTimes: times, PageRows: pageRows}
+		options := client.ScanOptions{Reverse: shape.order < 0, KeyTimes: times, PageRows: pageRows, Selection: &client.Selection{MaxVersions: uint32(pageRows % 2)}}
 		for row, err := range table.Scan(ctx, keys, options) {
 			if err != nil {
 				return err

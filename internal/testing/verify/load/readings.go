@@ -125,7 +125,7 @@ func (r *readings) runWrites(ctx context.Context, table *client.Table, meterPari
 	}
 }
 
-// writeRun deletes or sets rowCount adjacent rows, unless one has an unknown outcome. A correction omits the cell volts.
+// writeRun deletes or sets rowCount adjacent rows, unless one has an unknown outcome. Every second correction omits the cell volts.
 func (r *readings) writeRun(ctx context.Context, table *client.Table, firstIndex, rowCount int, isDeletion bool) (err error) {
 	rows := r.writes[firstIndex : firstIndex+rowCount]
 	if slices.ContainsFunc(rows, func(writes []readingWrite) bool { return writes[len(writes)-1].returnTime == notAcknowledged }) {
@@ -140,7 +140,7 @@ func (r *readings) writeRun(ctx context.Context, table *client.Table, firstIndex
 		} else {
 			value = int64(1+(firstIndex+offset)%97)*valueStep + int64(len(writes))
 			mutation.Set(readingFamily, "kwh", fmt.Appendf(nil, "%d.%03d", value/1000, value%1000)).Set(readingFamily, "wh", strconv.AppendInt(nil, value, 10))
-			if writes[len(writes)-1].value == 0 {
+			if writes[len(writes)-1].value == 0 || value%2 == 0 {
 				mutation.Set(readingFamily, "volts", []byte("230"))
 			}
 		}
