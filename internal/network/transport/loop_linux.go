@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"time"
@@ -25,7 +26,7 @@ const (
 	minSliceDuration, maxSliceDuration = time.Millisecond, 10 * time.Millisecond
 	// The workers are stalled if none has begun a callback for between half of stallTimeout and all of it.
 	stallTimeout = 2 * time.Millisecond
-	// Beyond maxStalledCount stalled workers, each callback gets a goroutine, because it may need their mutex.
+	// Beyond maxStalledCount stalled workers, a worker detaches before each callback, which may need their mutex.
 	// Fewer are common on a machine without idle cores.
 	maxStalledCount = 2
 	// endEvents remain set until a read has reported the end of the stream.
@@ -81,7 +82,7 @@ func startEventLoop() (*eventLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &eventLoop{poller: poller, watchdog: wakeup.Poller.NewTimer()}
+	l := &eventLoop{poller: poller, watchdog: wakeup.Poller.NewTimer(), watchdogResetTime: -stallTimeout}
 	go l.runWatchdog()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -102,7 +103,7 @@ func (l *eventLoop) setConnection(descriptor uintptr, conn *loopConn) {
 	}
 }
 
-// The methods of eventLoop below require its mutex, except runWatchdog and runCallbackAlone.
+// The methods of eventLoop below require its mutex, except runWatchdog.
 
 func (l *eventLoop) dispatchEvents(buffer *eventBuffer, now time.Duration) {
 	for _, event := range buffer.events[:buffer.count] {
@@ -156,10 +157,15 @@ func (l *eventLoop) finishCallback(conn *loopConn, isOpen bool, now time.Duratio
 }
 
 func (l *eventLoop) startWorker() {
-	l.workerCount++
 	l.workerStartTime = getLoopTime()
+	l.startWorkerUntil(0)
+}
+
+// startWorkerUntil continues the time slice that ends at sliceEndTime, unless that is zero.
+func (l *eventLoop) startWorkerUntil(sliceEndTime time.Duration) {
+	l.workerCount++
 	worker := loopWorkerPool.Get().(*loopWorker)
-	worker.loop, worker.generation, worker.isDetached = l, l.generation, false
+	worker.loop, worker.generation, worker.isDetached, worker.sliceEndTime = l, l.generation, false, sliceEndTime
 	l.goroutines.StartTask(func() {
 		worker.runWorker()
 		loopWorkerPool.Put(worker)
@@ -182,15 +188,6 @@ func (l *eventLoop) ensureWorker() {
 	}
 }
 
-// runCallbackAlone runs the callback of a scheduled conn outside the loop.
-func (l *eventLoop) runCallbackAlone(conn *loopConn) {
-	isOpen := conn.runCallback(nil)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.finishCallback(conn, isOpen, getLoopTime())
-	l.ensureWorker()
-}
-
 // runWatchdog replaces workers that wait for a mutex, a page or the kernel's scheduler.
 func (l *eventLoop) runWatchdog() {
 	for {
@@ -207,10 +204,11 @@ func (l *eventLoop) runWatchdog() {
 
 // loopWorker is the state of one goroutine of an eventLoop.
 type loopWorker struct {
-	loop       *eventLoop
-	generation int
-	isDetached bool
-	buffer     eventBuffer
+	loop         *eventLoop
+	generation   int
+	isDetached   bool
+	sliceEndTime time.Duration
+	buffer       eventBuffer
 }
 
 var loopWorkerPool = sync.Pool{New: func() any { return new(loopWorker) }}
@@ -240,16 +238,17 @@ func (w *loopWorker) runWorker() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := getLoopTime()
-	for sliceEndTime, isIdle := now+minSliceDuration, false; !isIdle && !w.isDetached && w.generation == l.generation; {
-		switch isSliceOver := now >= sliceEndTime; {
+	w.sliceEndTime = cmp.Or(w.sliceEndTime, now+minSliceDuration)
+	for isIdle := false; !isIdle && !w.isDetached && w.generation == l.generation; {
+		switch isSliceOver := now >= w.sliceEndTime; {
 		case isSliceOver && l.leavesManyProcessors():
-			sliceEndTime = now + minSliceDuration
+			w.sliceEndTime = now + minSliceDuration
 		case l.first != nil && !isSliceOver:
 			now = w.serveConnection(now)
 		case !l.hasWaiter:
 			parkedDuration := w.waitForEvents(isSliceOver)
 			if now = getLoopTime(); parkedDuration > 0 || isSliceOver {
-				sliceEndTime = now + min(max(parkedDuration, minSliceDuration), maxSliceDuration)
+				w.sliceEndTime = now + min(max(parkedDuration, minSliceDuration), maxSliceDuration)
 			}
 			l.dispatchEvents(&w.buffer, now)
 		case isSliceOver:
@@ -274,11 +273,6 @@ func (w *loopWorker) runWorker() {
 // serveConnection runs one callback or starts a worker. It requires the mutex, which it releases meanwhile, and returns the time after that.
 func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	l := w.loop
-	if l.stalledCount > maxStalledCount {
-		conn := l.popConnection()
-		l.goroutines.StartTask(func() { l.runCallbackAlone(conn) })
-		return getLoopTime()
-	}
 	if now-l.watchdogResetTime > stallTimeout/2 {
 		l.watchdogResetTime = now
 		l.watchdog.Reset(stallTimeout)
@@ -297,9 +291,15 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	default:
 		processors.ReportShortage()
 	}
-	conn := l.popConnection()
+	conn, worker := l.popConnection(), LoopWorker(w)
+	if l.stalledCount > maxStalledCount {
+		// The other connections stay in the FIFO. With a goroutine each, all would assist a garbage collection.
+		worker, w.isDetached = nil, true
+		w.leaveLoop()
+		l.startWorkerUntil(w.sliceEndTime)
+	}
 	l.mutex.Unlock()
-	isOpen := conn.runCallback(w)
+	isOpen := conn.runCallback(worker)
 	now = getLoopTime()
 	l.mutex.Lock()
 	l.finishCallback(conn, isOpen, now)

@@ -100,6 +100,42 @@ func TestBlockedCallbacksDelayNoOtherConnection(t *testing.T) {
 	require.Eventually(t, func() bool { return len(hasBlocked) == blockedCount }, loopTestTimeout, time.Millisecond)
 }
 
+func TestBacklogBehindStalledWorkersStartsFewGoroutines(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const connectionCount = 120
+	var blockedCount, maxGoroutineCount atomic.Int64
+	resume := make(chan struct{})
+	defer close(resume)
+	for range maxStalledCount + 2 {
+		watchConnection(t, func(*loopConn, LoopWorker) error {
+			blockedCount.Add(1)
+			<-resume
+			return io.EOF
+		})
+	}
+	require.Eventually(t, func() bool { return blockedCount.Load() == maxStalledCount+2 }, loopTestTimeout, time.Millisecond)
+	var dialedConns [connectionCount]net.Conn
+	var accepted *loopConn
+	for index := range dialedConns {
+		dialedConns[index], accepted, _ = watchConnection(t, func(conn *loopConn, worker LoopWorker) error {
+			maxGoroutineCount.Store(max(maxGoroutineCount.Load(), int64(runtime.NumGoroutine())))
+			return echoOnce(conn, worker)
+		})
+		require.NoError(t, exchangeByte(dialedConns[index]))
+	}
+	initialCount := maxGoroutineCount.Load()
+	accepted.loop.mutex.Lock()
+	for _, dialed := range dialedConns {
+		_, _ = dialed.Write([]byte{1}) // The read reports a failure.
+	}
+	accepted.loop.mutex.Unlock()
+	for _, dialed := range dialedConns {
+		_, err := dialed.Read(make([]byte, 1))
+		require.NoError(t, err)
+	}
+	require.Less(t, maxGoroutineCount.Load(), initialCount+connectionCount/10)
+}
+
 // Without time slices, only the runtime's monitor thread would poll, every 10 ms.
 func TestSaturatedLoopLetsTheRuntimePoll(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
