@@ -17,7 +17,7 @@ The national workload gives a server 55,000 operations a second from 2,000 TLS c
 | How many loops? | One epoll instance and one FIFO. A worker is added for each 16 ready connections, or after a wait of 200 µs, and ends when it finds nothing. | A fixed loop for each share of the connections: each would sleep and wake more often, and one blocked loop strands its share. |
 | Where does the last worker wait? | Once requests are under 1 ms apart, with at least three processors, in a raw `epoll_wait` of at most 5 ms. Otherwise in the runtime's poller. | Always in the poller (85f94253, replaced in ce96def6); see below. A blocking call through the scheduler was [the worst](rpc-read-path.md#options) at low rates. |
 | What may wait? | Nothing. A worker reads 2 KiB and handles those frames. Before anything else, it *detaches*: another worker takes the loop, and this one is the connection's goroutine until the socket is empty. | Quanta inside the loop. A prototype had a get p99 of 62 ms against 29 beside a batch writer, and 30% fewer batches. It also needs resumable admission and spilling. |
-| What if a handler blocks on a mutex? | A timer, which the workers keep postponing, replaces them after 2 ms. Beyond two stalled workers, each callback gets a goroutine. | Doing that from the first stalled worker. With three servers on a core, most callbacks then ran outside the loop. |
+| What if a handler blocks on a mutex? | A timer, which the workers keep postponing, replaces them after 2 ms. Beyond two stalled workers, each callback gets a goroutine, now [one at a time](collections.md#why-requests-waited). | Doing that from the first stalled worker. With three servers on a core, most callbacks then ran outside the loop. |
 | How do replication and leases get a processor? | When the workers have over half of the processors, they yield through the runtime's poller after 1 ms. | `runtime.Gosched`, after which the runtime does not poll the network. |
 
 The loop takes a duplicate of each descriptor and closes the original, because the runtime's poller would wake a thread for every request. For the same reason it is nested in a second epoll instance, which ignores it unless the last worker has parked. It sees the end of a stream as an event, so a connection with a long poll no longer reads twice for each request.

@@ -111,3 +111,23 @@ Three alternating runs of the slice each, on 32 AMD EPYC cores. Each side had it
 A tenth of the slice on three servers and five busy cores, where threads mostly sleep, showed no gain either. In nine alternating pairs, cd21a5b4 took 78 to 106 µs (median 83) and 20507fcd 66 to 92 (87). Their get p99 was 2.0 to 5.5 ms (3.0) against 1.6 to 6.3 (3.9), and their append p99 11 to 24 (13) against 10 to 25 (18). All of these followed the machine's other load.
 
 Writes on eight cores were not timed again.
+
+## A second search for a large item
+
+It found none, and changed nothing on the path of a request. The profile is of ab3b0656 on a busy machine with 32 Intel Xeon cores and one shared cache. One server of three took 55,000 operations a second from `bench`, with 2,000 TLS clients.
+
+| Part | µs an operation |
+| --- | --- |
+| The kernel's sends, receives and polls on client connections | 10.4 |
+| TLS, frames and the loop | 4.3 |
+| Reads: routing and engine | 5.7 |
+| Writes: decoding, request ids, memtable and completion | 3.3 |
+| The owner's log, flushes, scheduler and the rest | 4.5 |
+| The two replicas: journals, standbys, leases and scheduler | 4.9 |
+| **Total** | **33.1** |
+
+The largest leaf of our own code is the prefetch loop, with 0.9 µs. With five times the rows, reads took 7.4 µs. The three servers slept 10,000 times a second: 1,700 in the loop, 1,500 in the journals' write threads, and most others in the runtime's poller and scheduler, at the pace of the log's batches. If all of our own code were free, the first row and TLS would leave over a third of the total, so half needs fewer packets than requests.
+
+The generators took 38 µs: 13 in `sendto` and `recvfrom`, 5 in the scheduler and poller, 4 in TLS, 2.4 in route lookups, and the rest spread over the client and the checker.
+
+**Writes on several cores.** In closed loops on 4,000 connections, a write cost the owner 34 µs on one core and 36 on four, with the same profile. No lock appears in it. So the growth from 21 to 36 µs on AMD EPYC is probably that of cache lines that move between its separate caches: a write touches its connection on three goroutines. That was not measured. A remedy would tie each connection to one thread, and give up the loop's single queue.
