@@ -197,6 +197,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Failing simulation seeds of 0.5.0](failing-seeds-of-0.5.0.md)
 - [Failing simulation seeds of 0.6.0](failing-seeds-of-0.6.0.md)
 - [Intermittent failures of the metastore's tests](intermittent-metastore-tests.md)
+- [The measurements of releases 0.4.0 and 0.5.0](figures-of-0.4.0.md)
 - [The targets of release 0.4.0](targets-of-0.4.0.md)
 - [The measurements of release 0.3.0](figures-of-0.3.0.md)
 - [The measurements of releases 0.1.0 and 0.2.0](final-measurements.md)

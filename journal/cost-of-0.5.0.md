@@ -1,6 +1,6 @@
 # The last comparison of 0.5.0 with 0.4.0
 
-[The manual's table](../docs/performance.md#against-release-040) is of 70d3f5ff. Later fixes touched the path of a request: [H132](bug-H132-send-buffer-hides-progress.md)'s retried socket writes, [L117](bug-L117-missing-journal-file.md)'s directory syncs, and [B106](bug-B106-reads-of-many-files-exceed-memory.md)'s reservations. So `kobalt-tenth.json` ran again with `--api native`, three times each on f701507 and c804a4df, alternately.
+[The manual's table](figures-of-0.4.0.md#against-release-040) is of 70d3f5ff. Later fixes touched the path of a request: [H132](bug-H132-send-buffer-hides-progress.md)'s retried socket writes, [L117](bug-L117-missing-journal-file.md)'s directory syncs, and [B106](bug-B106-reads-of-many-files-exceed-memory.md)'s reservations. So `kobalt-tenth.json` ran again with `--api native`, three times each on f701507 and c804a4df, alternately.
 
 The host was contended: in each run of 82 to 88 s, the 32 virtual cores waited for 370 to 970 s in all. No request failed, and no reply was wrong.
 

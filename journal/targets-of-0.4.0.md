@@ -1,6 +1,6 @@
 # The targets of release 0.4.0
 
-**Result.** Most targets are missed in at least one run: narrowly for failover and restarts on one idle machine, and by far on 60 machines and on dense servers. [Performance](../docs/performance.md) has the workloads and the conditions of each figure. **Missed** marks a target that at least one run did not meet, and **not shown** one that no run tested as stated. A pair of times is the longest read and the longest write.
+**Result.** Most targets are missed in at least one run: narrowly for failover and restarts on one idle machine, and by far on 60 machines and on dense servers. [Another entry](figures-of-0.4.0.md) has the workloads and the conditions of each figure. **Missed** marks a target that at least one run did not meet, and **not shown** one that no run tested as stated. A pair of times is the longest read and the longest write.
 
 | Case | Target | Result | Runs and cause |
 | --- | --- | --- | --- |
