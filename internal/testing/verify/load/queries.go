@@ -19,7 +19,11 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
-const timesPerDay = 24 * 60 * 60 / intervalSeconds
+const (
+	timesPerDay = 24 * 60 * 60 / intervalSeconds
+	// A scan's pages have a multiple of minPageRows, because the checker bounds the duration of the whole query.
+	minPageRows = 51
+)
 
 // errWrongAnswer marks a result that the recorded writes do not explain.
 var errWrongAnswer = errors.New("wrong answer")
@@ -105,7 +109,7 @@ func (r *readings) recordQuery(ctx context.Context, cluster *client.Client, data
 		operation.Key = fmt.Sprintf(name, r.drawFromClause(shape, random))
 		err = executeSQL(ctx, database, operation.Key, addResult)
 	} else {
-		err = callTable(ctx, cluster.Table(r.tableName), name, shape, random.IntN(1000), addResult)
+		err = callTable(ctx, cluster.Table(r.tableName), name, shape, minPageRows*random.IntN(20), addResult)
 	}
 	verdict := checkDeadlineError(ctx, err)
 	if err == nil {
