@@ -31,7 +31,7 @@ A connection has 70 objects, most of them the peer's certificate and other state
 | --- | --- | --- |
 | The yield (7c1d4469); 25 collections each at 55,000 a second | 5,911; 4,529; 4,062 | 2,724; 1,212; 619 |
 | The same; 72 collections | 11,969 | 131 |
-| The same; 11 collections | 3,528 | 275 |
+| The same; 11 collections, while the variant without any had 5,285 | 3,528 | 275 |
 | A worker passes the loop on before each callback; 100 and 140 collections at 70,000 a second | 4,346; 85 | 1,670; 1 |
 
 Without a collection, the yield costs 0.2 ± 0.3 µs an operation. Without the added heap, three alternating runs of 30 collections had 29, 108 and 43 slow reads before, 16, 0 and 32 with the yield, and 530, 0 and 0 at 77e903b4.
@@ -48,7 +48,7 @@ A get allocates only 24 bytes in each call of `tls.Conn.Read`, and a write what 
 | A feed's records | 12 | Kept while a quarter is used |
 | Segments of the cache, memtables and request ids | 290 | Unchanged; they are live. |
 
-A standby also decodes its records in place. The invariants build overwrites each released buffer, so the simulation fails if one is read later. The allocation after a crash was not measured again. Without a crash, the slice allocates 650 to 657 bytes an operation against 715 to 737 (idle, with the forced collections below, which empty the pools).
+A standby also decodes its records in place. The invariants build overwrites each released buffer, so the simulation fails if one is read later. The three survivors now allocate 592 to 614 MB in those seconds, against 752 to 963 (one run each, with other changes). The message of 3cabfde5 overstates the share of these buffers, which was about a third. Without a crash, the slice allocates 650 to 657 bytes an operation against 715 to 737 (idle, with the forced collections below, which empty the pools).
 
 ## Huge pages
 

@@ -126,8 +126,8 @@ It found none, and changed nothing on the path of a request. The profile is of a
 | The two replicas: journals, standbys, leases and scheduler | 4.9 |
 | **Total** | **33.1** |
 
-The largest leaf of our own code is the prefetch loop, with 0.9 µs. With five times the rows, reads took 7.4 µs. The three servers slept 10,000 times a second: 1,700 in the loop, 1,500 in the journals' write threads, and most others in the runtime's poller and scheduler, at the pace of the log's batches. If all of our own code were free, the first row and TLS would leave over a third of the total, so half needs fewer packets than requests.
+The largest leaf of our own code is the prefetch loop, with 0.9 µs. With five times the rows, reads took 7.4 µs. The three servers slept 10,000 times a second: 1,700 in the loop, 1,500 in the journals' write threads, and most others in the runtime's poller and scheduler, at the pace of the log's batches. The first row and TLS take 12.5 µs, so half of the total would leave 4 for work that takes 21.
 
-The generators took 38 µs: 13 in `sendto` and `recvfrom`, 5 in the scheduler and poller, 4 in TLS, 2.4 in route lookups, and the rest spread over the client and the checker.
+The generators took 38 µs: 12 in `sendto` and `recvfrom`, 5 in the scheduler and poller, 3 in TLS, 2.4 in route lookups, and the rest spread over the client and the checker.
 
-**Writes on several cores.** In closed loops on 4,000 connections, a write cost the owner 34 µs on one core and 36 on four, with the same profile. No lock appears in it. So the growth from 21 to 36 µs on AMD EPYC is probably that of cache lines that move between its separate caches: a write touches its connection on three goroutines. That was not measured. A remedy would tie each connection to one thread, and give up the loop's single queue.
+**Writes on several cores.** In closed loops on 4,000 connections, a write cost the owner 34 µs on one core and 36 on four, with the same profile (one run each). No lock appears in it. So the growth from 21 to 36 µs on AMD EPYC is probably that of cache lines that move between its separate caches: a write touches its connection on three goroutines. That was not measured. A remedy would tie each connection to one thread, and give up the loop's single queue.
