@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -134,6 +135,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes
 	r.unselectedCount = 0
 	startSize, maxStepBytes, maxLoadedBytes := page.GetSize(), 0, 0
+	var pacer processors.Pacer
 	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+r.unselectedCount < limits.DeltaCount {
 		previousSize, previousLoadedBytes := page.GetSize(), r.request.WideBlockBytes
 		// A refused charge discards the page, so under overload most work would be repeated.
@@ -143,6 +145,9 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		}
 		if merger.winner.isAtBound {
 			merger.pageFraction = max(float64(previousSize-startSize)/float64(limits.Bytes), 1-float64(endRowCount-page.GetRowCount())/float64(limits.RowCount))
+		}
+		if r.request.Access == AccessScan {
+			pacer.CountStep()
 		}
 		hasRow, err := merger.startRow()
 		switch winner := merger.winner; {
