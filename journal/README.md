@@ -128,6 +128,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 ## Front ends
 
 - [The SQL engine: its parser, its plans and its comparison with PostgreSQL](sql-engine.md)
+- [SQL's speed beside PostgreSQL, DuckDB and the main job](sql-speed.md)
 - [PostgreSQL's protocol and catalog in the gateway](postgres-port.md)
 - [The Bigtable adapter](bigtable-adapter.md)
 - [Aggregate families](aggregate-families.md)
