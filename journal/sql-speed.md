@@ -2,11 +2,11 @@
 
 **Decision.** `peers/sql` compares the three systems through the real port, and `bench` sends checked SQL beside the main job. A join of every meter runs in batches, `EXISTS` becomes a join, and the servers group by a measurement inside an expression. A page of a scan yields its CPU every 150 µs. A request still serves one region.
 
-*Busy* below is two vCPUs of a machine with a load average of 35 to 75, where a core is about half as fast as an idle one. *Idle* is a machine with 32 AMD EPYC cores and no other work. Unless stated, the data is 26.7 million readings, and a figure is the median of three or five runs.
+*Busy* below is two vCPUs of a machine with a load average of 35 to 75. *Idle* is a machine with 32 AMD EPYC cores and no other work. Unless stated, the data is 26.7 million readings, and a figure is the median of three or five runs.
 
 ## A fair comparison
 
-The targets came from a trial in which DuckDB read one Parquet file. Here both peers store the rows by day, as they arrive, so a query of one day reads 1.9 million rows in them too. PostgreSQL first had one table with a BRIN index. Partitions load in parallel, and are as fast within the noise. Its JIT compiler changed Q5 and Q11 by 5 to 11% in single runs, and is off.
+The targets came from a trial in which DuckDB read one Parquet file. Here both peers store the rows by day, as they arrive, so a query of one day reads 1.9 million rows in them too. PostgreSQL first had one table with a BRIN index. Partitions load in parallel. In runs that did not alternate, they made Q4 a third faster, and Q5 and Q8 30 to 38% slower. Its JIT compiler changed Q5 and Q11 by 5 to 11% in single runs, and is off.
 
 My first version compacted regiondb's table, which I took for its best case. That holds for a bill, but it is the worst case for one day: each meter then has a block of its own. The program now times three states.
 
@@ -43,7 +43,14 @@ All queries at da966e5d, with three timed rounds (busy):
 
 Every result was equal. DuckDB's Q6 is slow because of its time zones.
 
-**Ten times the data is not measured in full.** Its 14 days had not loaded after 385 s on the idle machine: an import of 19 million rows took 11 to 15 s beside PostgreSQL's load.
+**Ten times the data is not measured in full.** Its 14 days had not loaded after 385 s on the idle machine: an import of 19 million rows took 11 to 15 s beside PostgreSQL's load. Ten times the meters with only one day, 19.1 million readings, gave this (busy, before the yield; tests shared the cores during the last rows):
+
+| Median (range), ms | daily | postgres | duckdb |
+| --- | --- | --- | --- |
+| Q4 feeder curve | 11.0 (8.3–12.6) | 40 (38–43) | 95 (92–106) |
+| Q7 sags | 285 (281–299) | 4351 (4299–4467) | 528 (488–535) |
+| Q8 gaps | 596 (407–657) | 7787 (7566–8966) | 898 (573–1367) |
+| Q11 system curve | 317 (313–329) | 4199 (3957–4396) | 344 (325–500) |
 
 ## What each change gained
 
@@ -62,7 +69,7 @@ Every result was equal. DuckDB's Q6 is slow because of its time zones.
 
 The join has a cost: `WHERE EXISTS (…) LIMIT 10` now reads a whole batch of meters, where it sent ten requests. A measurement is a key only if it is the only one, since `(meter, kwh)` would make most rows a group. A column of unique values, such as a register, still does that.
 
-A loop without calls for the sums of a load curve gained nothing, and was not committed. Searching a block's last run first gained about 2%, and would cost each get a comparison.
+A loop without calls for the sums of a load curve gained nothing, and was not committed. Searching a block's last run first gained little, and would cost each get a comparison.
 
 ## What limits the rest
 
