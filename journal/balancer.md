@@ -73,6 +73,7 @@ Unless stated, real processes ran on twelve cores that other work saturated, so 
 | Case | Result |
 | --- | --- |
 | 30,000 rows a second into a new table, 60 servers; two runs | One split at 3.3 and 5.1 s; 59 moves, the last at 10.2 and 14.2 s; no failed request. Two later runs, at a load average above 100, ended at 15.3 and 20.0 s, with writes of up to 6.7 s. |
+| The same with the changes for [request ids](#the-request-ids-of-a-hot-row), on ten shared cores; three runs | Split at 5.1 to 5.2 s, and the last move at 12.0 to 12.1 s; no write took over 330 ms. In the run that was examined, 57 moves had ended at 7.8 s, and two for the counts waited until the parts were 5 s old. |
 | A hot range in four servers at 75%, on an idle machine; three runs | Split after 5.8 to 6.0 s, moved after 6.6 to 8.5 s. In two runs 0 and 4,057 counts failed; before, 59,000 to 103,000. The capacity differed between the commits for another reason. |
 | A row that saturates its server, on an idle machine; three runs | Its server's other regions had left after 7.2 to 11.7 s; before, never. The longest get of the other rows rose from 45 to 183 ms to 840 to 980 ms, [at the split](#the-request-ids-of-a-hot-row). |
 | Two servers join four, with three tables of 24 regions | Four of each table on each server within 15 s |

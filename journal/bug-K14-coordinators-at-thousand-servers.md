@@ -1,9 +1,17 @@
 # K14: four-core coordinators lost their leader at 1,000 servers
 
-Status: not reproduced. It was not run: 1,000 server processes exceed the four cores and 3,000 threads that were available.
+Status: open. It recurred on one machine, but in a state that separate machines may not reach. Nothing was changed in the code.
 
 **Found by** a model review of the journal.
 
 **Symptom.** With 960 servers, four-core coordinators [changed their leader 12 times](thousand-servers.md), before replica leases existed. A stable leader is shown only with eight cores.
 
-**Tried.** Nothing was changed in the code.
+**Measured.** At 017626ec, 1,000 servers with TLS started within a second on 20 cores of an idle machine, beside three coordinators with four cores each. All data was in memory. In this one run:
+
+- The leader changed four times, 32 to 52 s after the first election, and not in the following 80 s.
+- The coordinators used 1.9 to 2.7 cores each in the first minute, and 1.3 to 1.9 later.
+- The servers never became usable. The load average was 3,000 to 4,400, there were 1,548 fences, and no `status` request through a server was answered. So no table was created.
+
+A server had 0.02 cores, and needs 0.014 when idle among 60. The run therefore shows that a storm of fences can cost the leader its term, and says nothing about a working cluster. Why the elections began was not traced. An earlier attempt through `cluster up` timed out without output.
+
+**Next.** Use at least 60 machines, as in [the earlier run](thousand-servers.md#960-servers-on-60-machines), and keep the coordinators' logs and scheduling delays. Raft's election timeout is 300 ms at every cluster size.

@@ -20,6 +20,8 @@
 
 **The upgrade misses them.** Its second run above ended after 88 s, with 4.4 million reads. Another was cut off at a time limit without a report, while the host withheld 5.6 vCPUs. Every stopping server runs 0.3.0, which chooses the successors and hands over in one step. The twelve seconds with those stops had 2,525 and 2,641 of the slow reads, both longest writes, and the read of 83 ms. The rest is mostly this release's return of regions, which has no announcement before the finalization. The copies were not traced; owners of 0.3.0 flush and compact while a replica is down. Draining each old server first would avoid its handover, but with paced flushes, which took up to 5.5 s a server on 8 cores. It was not tried.
 
+**Sixty servers** in six racks, with 8,000 regions, 100 clients and 1,300 operations a second, shared ten busy cores and kept their data in memory, at 07a10098. Each took 2.2 to 4.9 s, `check-stop` included, and none had over 152 regions, where the mean is 133. The run's window ended after 56 of them. No request failed.
+
 ## From one step to single moves
 
 The [first design](#the-first-design) closed the log and handed all regions over at once, which stalled the whole server for 20 to 52 ms. A trace gave each slow request its region and the phase of that region's move. It ran on an 8-core virtual machine: six servers, 800 regions, 0.9 GiB, 200 clients and 4,100 operations a second. Each row is one run of 125,000 reads, from which the host withheld under 2 s.
