@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/checker"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
@@ -86,4 +87,10 @@ func TestOverloadErrorBeforeTheDeadlineIsViolation(t *testing.T) {
 			_ = session{calls, overloadedStore{delay: delay}, "worker"}.readRows(ctx, "row") // The history holds the error.
 		}), "delay=%v", delay)
 	}
+}
+
+func TestShedCallMayFailBeforeItsDeadline(t *testing.T) {
+	shed := fmt.Errorf("mutate row: %w", errors.Join(rpc.ErrShed, client.ErrOverloaded))
+	require.Equal(t, history.OutcomeUnavailable, classifyError(checkDeadlineError(t.Context(), shed)))
+	require.Equal(t, history.RefusalOverloaded, classifyRefusal(shed), "the checker must still require a fault")
 }

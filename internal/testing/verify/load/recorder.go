@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
@@ -101,10 +102,10 @@ func classifyError(err error) history.Outcome {
 	return history.OutcomeError
 }
 
-// checkDeadlineError returns err, or an unexpected error if err is ErrOverloaded although ctx has not
-// ended. The client promises to retry an overloaded server until the deadline, under any fault.
+// checkDeadlineError returns err, or an unexpected error if err is ErrOverloaded although ctx has not ended. The client
+// promises to retry an overloaded server until the deadline, unless a queue has shed the call because it cannot meet that.
 func checkDeadlineError(ctx context.Context, err error) error {
-	if ctx.Err() == nil && errors.Is(err, client.ErrOverloaded) {
+	if ctx.Err() == nil && errors.Is(err, client.ErrOverloaded) && !rpc.IsShed(err) {
 		return fmt.Errorf("ErrOverloaded before the deadline of the call: %s", err.Error())
 	}
 	return err
