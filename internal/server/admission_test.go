@@ -179,6 +179,32 @@ func TestScanEndsItsPagesEarlyWhileMemoryIsExhausted(t *testing.T) {
 	})
 }
 
+// See journal/bug-H940-run-overruns-a-page.md.
+func TestScanEndsItsPageBeforeARunWhileMemoryIsExhausted(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, f *fixture, budget *admission.Budget) {
+		const flushedRowCount, rowCount = 150, 200
+		random, value := rand.NewChaCha8([32]byte{}), make([]byte, 1<<10)
+		for index := range rowCount {
+			_, _ = random.Read(value)
+			if f.mutateRow(newPut(fmt.Sprintf("t%03d", index), string(value))); index+1 == flushedRowCount {
+				require.NoError(t, f.table.Flush(t.Context()))
+			}
+		}
+		competitor := budget.Work.NewReservation()
+		competitor.Resize(requestBudgetBytes / 6)
+		defer competitor.Release()
+		for start := 0; start < flushedRowCount; start += 10 { // The memtable's run begins at each size of a page.
+			index := start
+			for stored, err := range f.table.Scan(t.Context(), client.Range{Start: fmt.Appendf(nil, "t%03d", start)}, client.ScanOptions{}) {
+				require.NoError(t, err)
+				require.Equal(t, fmt.Sprintf("t%03d", index), string(stored.Key))
+				index++
+			}
+			require.Equal(t, rowCount, index)
+		}
+	})
+}
+
 func TestCountOfLargeRowsEndsItsPagesEarlyWhileMemoryIsExhausted(t *testing.T) {
 	runWithLargeRows(t, func(t *testing.T, f *fixture, budget *admission.Budget) {
 		const expectedRowCount = 20

@@ -24,8 +24,8 @@ const (
 	defaultDeltaCount = 32 << 10
 	// maxPageBytes leaves room in a frame for a last row of row.MaxRowBytes.
 	maxPageBytes = 4 << 20
-	// A page of minShortenedPageBytes ends if there is no memory for twice its largest step. So does
-	// one that has loaded that much of a wide row, as a count does, if there is none for another.
+	// A page of minShortenedPageBytes ends if there is no memory for twice its largest step, or for a run of up to
+	// its own size. So does one that has loaded that much of a wide row, as a count does, if there is none for another.
 	minShortenedPageBytes = 4 << 10
 	// maxShortScanRowCount is the highest limit of a scan that is cached as a get.
 	maxShortScanRowCount = 32
@@ -139,8 +139,9 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+r.unselectedCount < limits.DeltaCount {
 		previousSize, previousLoadedBytes := page.GetSize(), r.request.WideBlockBytes
 		// A refused charge discards the page, so under overload most work would be repeated.
+		nextStepBytes := max(2*maxStepBytes, min(previousSize-startSize, maxRunBytes)+maxStepBytes) // The last row of a run crosses its limit.
 		if max(previousSize-startSize, maxLoadedBytes) >= minShortenedPageBytes &&
-			!r.request.Memory.TryReserveAhead(max(2*pageCopyCount*maxStepBytes, (1+RowCopyCount)*maxLoadedBytes)) {
+			!r.request.Memory.TryReserveAhead(max(pageCopyCount*nextStepBytes, (1+RowCopyCount)*maxLoadedBytes)) {
 			return nil
 		}
 		if merger.winner.isAtBound {
