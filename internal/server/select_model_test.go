@@ -56,9 +56,11 @@ func drawOne[Element any](m *selectModel, elements ...Element) Element {
 }
 
 // newSelectModel stores series around both changes of daylight saving time: files, newer files that correct them, and a memtable.
+// With every sixth seed, all rows are in the memtable, from which a reducer gathers them.
 func newSelectModel(f *fixture, seed uint64) *selectModel {
 	m := &selectModel{Rand: rand.New(rand.NewPCG(seed, 0)), f: f, rows: map[string][]schema.Value{}}
 	ctx, template := f.t.Context(), modelKeys[seed%uint64(len(modelKeys))]
+	hasFiles := seed%6 != 5
 	require.NoError(f.t, f.table.SetSchema(ctx, client.TableSchema{Key: template, Columns: modelColumns, Family: family}))
 	info, err := f.table.Describe(ctx)
 	require.NoError(f.t, err)
@@ -79,9 +81,9 @@ func newSelectModel(f *fixture, seed uint64) *selectModel {
 				}
 			}
 		}
-		m.applyMutations(mutations, true)
+		m.applyMutations(mutations, hasFiles)
 	}
-	for _, flushes := range []bool{true, false} {
+	for _, flushes := range []bool{hasFiles, false} {
 		var mutations []*client.Mutation
 		for _, key := range m.sortedKeys {
 			switch m.IntN(300) {

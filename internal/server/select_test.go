@@ -18,7 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
-var selectSeedCount = flag.Uint64("select-seeds", 5, "number of tables of TestSelectEqualsModel")
+var selectSeedCount = flag.Uint64("select-seeds", 6, "number of tables of TestSelectEqualsModel")
 
 // listResults returns the results before the error, if there is one. It calls onResult after each.
 func listResults(ctx context.Context, table *client.Table, query *aggregate.Select, onResult func()) (results [][]schema.Value, _ error) {

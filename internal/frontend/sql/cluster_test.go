@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,6 +87,34 @@ func TestPushdownChangesNoResult(t *testing.T) {
 	}
 	runCluster(t, *firstSeed, tables, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
 		checkCases(t, session, cases)
+	})
+}
+
+// The generated tables have no equal numbers with different texts.
+func TestServersGroupEqualNumbersByTheirTexts(t *testing.T) {
+	t.Parallel()
+	tables, random := generateTables(*firstSeed), rand.New(rand.NewPCG(*firstSeed, 4))
+	for _, write := range tables["readings"].writes {
+		if write.row != nil {
+			write.row[2] = pickItem(random, schema.NewNumeric(1, 0), schema.NewNumeric(10, 1), schema.NewNumeric(100, 2), schema.NewNumeric(250, 2), schema.Value{})
+			write.row[3] = schema.NewDouble(pickItem(random, 0, math.Copysign(0, -1), 230))
+		}
+	}
+	reference := newMemorySession(SessionOptions{}, tables)
+	runCluster(t, *firstSeed, tables, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
+		for text, expectedRowCount := range map[string]int{
+			"SELECT kwh::text, count(*) FROM readings GROUP BY 1 ORDER BY 1":                      5,
+			"SELECT volts::text, sum(kwh) FROM readings GROUP BY 1 ORDER BY 1":                    3,
+			"SELECT count(*) FROM readings GROUP BY kwh ORDER BY kwh":                             3,
+			"SELECT count(*) FROM readings GROUP BY volts ORDER BY volts":                         2,
+			"SELECT count(DISTINCT kwh), count(DISTINCT kwh::text), sum(kwh * kwh) FROM readings": 1,
+			"SELECT count(*) FROM readings WHERE length(kwh::text) = 3":                           1,
+		} {
+			expected := runQuery(t.Context(), reference, text)
+			require.Len(t, expected.rows, expectedRowCount, "%s: %s", text, expected.errorMessage)
+			require.Equal(t, expected, runQuery(t.Context(), session, text), text)
+			require.Contains(t, strings.Join(runQuery(t.Context(), session, "EXPLAIN "+text).rows, "\n"), "Returns partial groups by", text)
+		}
 	})
 }
 

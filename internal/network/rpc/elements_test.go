@@ -6,15 +6,21 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
-	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
 )
 
 func TestProcedureAuthorizesAndReservesBeforeItDecodes(t *testing.T) {
+	synctest.Test(t, checkAdmissionOfMessages)
+}
+
+// checkAdmissionOfMessages runs on a simulated clock, so only a wait, and no slow decoding, exceeds the timeout of a call.
+func checkAdmissionOfMessages(t *testing.T) {
 	procedure := Procedure[*structpb.ListValue, *structpb.Value]{Method: MethodAdmin}
 	server := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(64<<20))
 	defer server.Close()
@@ -34,14 +40,14 @@ func TestProcedureAuthorizesAndReservesBeforeItDecodes(t *testing.T) {
 		}
 		return &structpb.Value{}, nil
 	})
-	network := transport.TCP{}
-	listener, err := network.Listen("127.0.0.1:0")
-	require.NoError(t, err)
+	fabric := memnet.New(1)
+	listener := openListener(t, fabric.GetHost("server"), ":1")
 	server.Serve(listener)
-	client := NewClient(network, listener.Addr().String())
-	defer client.Close()
+	client := newTestClient(t, fabric.GetHost("client"), listener)
 	callWithElements := func(elementCount int) error {
-		_, err := procedure.Call(t.Context(), client, &structpb.ListValue{Values: slices.Repeat([]*structpb.Value{{}}, elementCount)})
+		ctx, cancel := context.WithTimeout(t.Context(), handshakeTimeout)
+		defer cancel()
+		_, err := procedure.Call(ctx, client, &structpb.ListValue{Values: slices.Repeat([]*structpb.Value{{}}, elementCount)})
 		return err
 	}
 
@@ -54,6 +60,6 @@ func TestProcedureAuthorizesAndReservesBeforeItDecodes(t *testing.T) {
 	require.NoError(t, <-firstResult)
 
 	isDenied.Store(true)
-	_, err = client.Call(t.Context(), MethodAdmin, []byte("no protobuf message"))
+	_, err := client.Call(t.Context(), MethodAdmin, []byte("no protobuf message"))
 	require.Equal(t, CodePermissionDenied, GetCode(err))
 }

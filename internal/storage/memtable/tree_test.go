@@ -89,8 +89,9 @@ func TestSeeksAgreeWithASortedList(t *testing.T) {
 }
 
 func TestReadersMissNoKeyWhilePagesSplit(t *testing.T) {
-	const keyCount, readCount = 3_000, 2 * slotCount
+	const keyCount = 3_000
 	for round := range uint64(30) {
+		readCount := 2*slotCount + int(round%2) // With an odd count, the cursor reads ahead.
 		table, random := newTestTable(), rand.New(rand.NewPCG(round, 2))
 		keys, sortedIndexes := make([]string, keyCount), make([]int, keyCount)
 		runLength := []int{1, 1, 50}[round%3] // Ascending keys are inserted without a search.
@@ -124,6 +125,31 @@ func TestReadersMissNoKeyWhilePagesSplit(t *testing.T) {
 			readPoint.Store(table.retention.Now)
 		}
 		readers.Wait()
+	}
+}
+
+// A cursor keeps the orders of its leaf and of the page above it, which insertions between its steps make stale.
+func TestScanMissesNoKeyWhenPagesSplitBetweenItsSteps(t *testing.T) {
+	for seed := range uint64(24) {
+		table, random := newTestTable(), rand.New(rand.NewPCG(seed, 3))
+		var keys, actualKeys []string
+		for _, rank := range random.Perm([]int{slotCount / 2, 5 * slotCount, 2 * slotCount * slotCount}[seed%3]) {
+			keys = append(keys, fmt.Sprintf("%05d", rank))
+			table.putCell(keys[len(keys)-1], "q", "v")
+		}
+		slices.Sort(keys)
+		var snapshot Snapshot
+		snapshot.Reset(&table.Memtable, table.retention.Now)
+		request := merge.Request{Reverse: seed%2 == 0, Access: merge.AccessPoint + merge.Access(seed/2%2)}
+		expectedKeys, iterator := selectKeys(keys, "", request.Reverse, len(keys)), snapshot.NewIterator(&request)
+		for delta, _ := iterator.Seek(nil); delta != nil && len(actualKeys) <= len(keys); delta, _ = iterator.Next() {
+			actualKeys = append(actualKeys, string(delta.Key))
+			for range random.IntN(4*slotCount) * (random.IntN(16) / 15) {
+				index := min(max(len(actualKeys)+random.IntN(3*slotCount)-slotCount, 0), len(keys)-1)
+				table.putCell(fmt.Sprint(expectedKeys[index], "#", random.Uint32()), "q", "v")
+			}
+		}
+		require.Equal(t, expectedKeys, actualKeys, "seed=%d", seed)
 	}
 }
 
