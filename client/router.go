@@ -100,10 +100,16 @@ func (r *router) loadRoute(ctx context.Context, tableName string, target clientr
 func (r *router) refreshRoutes(ctx context.Context, tableName string, key []byte) {
 	ctx, cancel := context.WithTimeout(ctx, lookupAttemptTimeout)
 	defer cancel()
-	if endLoad, err := r.beginLoad(ctx, tableName); err == nil {
-		defer endLoad()
-		_ = r.loadRoutesAround(ctx, tableName, clientrpc.Target{Key: key})
+	_ = r.reloadRoutes(ctx, tableName, key)
+}
+
+func (r *router) reloadRoutes(ctx context.Context, tableName string, key []byte) error {
+	endLoad, err := r.beginLoad(ctx, tableName)
+	if err != nil {
+		return err
 	}
+	defer endLoad()
+	return r.loadRoutesAround(ctx, tableName, clientrpc.Target{Key: key})
 }
 
 // loadRoutesAround follows beginLoad.
