@@ -17,7 +17,11 @@ type Pacer struct {
 	dueTime   time.Duration
 }
 
-var pacerTimeOrigin = time.Now()
+var (
+	pacerTimeOrigin = time.Now()
+	// yieldPacedCPU is a variable, so that a test can replace it.
+	yieldPacedCPU = yieldCPU
+)
 
 // CountStep yields the CPU once in each pacerInterval. After a longer yield it runs for as long as that took,
 // or else another busy thread would take a whole time slice for each interval.
@@ -28,7 +32,7 @@ func (p *Pacer) CountStep() {
 	if now := time.Since(pacerTimeOrigin); p.dueTime == 0 {
 		p.dueTime = now + pacerInterval
 	} else if now > p.dueTime {
-		yieldCPU()
+		yieldPacedCPU()
 		resumeTime := time.Since(pacerTimeOrigin)
 		p.dueTime = resumeTime + max(pacerInterval, resumeTime-now)
 	}
