@@ -41,6 +41,9 @@ func (c *Client) applyChange(ctx context.Context, action string, request *pb.Adm
 func (c *Client) requestChange(ctx context.Context, request *pb.AdminRequest) (response *pb.AdminResponse, err error) {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
+	if err := c.checkClusterVersion(ctx, request); err != nil {
+		return nil, err
+	}
 	request.RequestId, request.StartRevision = rand.Uint64()|1, new(int64)
 	var write writeState
 	var shortageErr error

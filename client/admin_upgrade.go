@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // FinalizeUpgrade raises the cluster version to the newest one that the coordinator leader
@@ -26,4 +29,21 @@ func (c *Client) FinalizeUpgrade(ctx context.Context) error {
 			status.ClusterVersion, clusterversion.Release)
 	}
 	return nil
+}
+
+// checkClusterVersion refuses a table definition that needs cluster version 4 until that is in use. A leader
+// of release 0.5.0 would report success, but drop the erasure deadline, and store the schema unchecked.
+func (c *Client) checkClusterVersion(ctx context.Context, request *pb.AdminRequest) error {
+	create, alter, restored := request.GetCreateTable(), request.GetAlterTable(), request.GetBeginRestore().GetTable()
+	deadline := cmp.Or(create.GetErasureDeadlineMicroseconds(), alter.GetErasureDeadlineMicroseconds(), restored.GetSchema().GetErasureDeadlineMicroseconds())
+	schemaBytes := len(create.GetAttributes()[schema.Attribute]) + len(alter.GetSetAttributes()[schema.Attribute]) + len(restored.GetAttributes()[schema.Attribute])
+	if schemaBytes == 0 && (deadline == 0 || deadline == pb.DefaultErasureDeadline.Microseconds()) || c.router.cache.Load().clusterVersion >= clusterversion.V4 {
+		return nil
+	}
+	// Unlike the status, the routes need no right on the cluster.
+	update, err := callLookup(ctx, c, clientrpc.LoadRoutes, &pb.LoadRoutesRequest{Table: request.Table, ClusterId: c.router.network.GetClusterID()})
+	if err == nil && clusterversion.Version(update.ClusterVersion) < clusterversion.V4 {
+		return fmt.Errorf("the cluster version is %d, and a schema or an erasure deadline needs 4: run `regiondb upgrade finalize`: %w", update.ClusterVersion, ErrInvalid)
+	}
+	return err
 }

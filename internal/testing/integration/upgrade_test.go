@@ -51,6 +51,21 @@ func listVersions(t *testing.T, administrator *client.Client) (clusterVersion cl
 	return clusterversion.Version(status.ClusterVersion), releases
 }
 
+func TestEarlierLeaderReceivesNoDefinitionOfVersion4(t *testing.T) {
+	f := newFixture(t, localcluster.Options{ServerCount: 3, EarlierExecutable: getEarlierExecutable(t)})
+	const deadline = 90 * 24 * time.Hour
+	spec := client.TableSpec{Name: "archive", Families: []client.Family{{Name: "f"}}, ErasureDeadline: deadline}
+	require.ErrorContains(t, f.client.CreateTable(t.Context(), spec), "upgrade finalize")
+	spec.ErasureDeadline = 0
+	require.NoError(t, f.client.CreateTable(t.Context(), spec))
+	table := f.client.Table(spec.Name)
+	require.ErrorContains(t, table.Alter(t.Context(), client.TableChange{ErasureDeadline: new(deadline)}), "upgrade finalize")
+	require.ErrorContains(t, table.SetSchema(t.Context(), client.TableSchema{Key: "{id}", Columns: "id text"}), "upgrade finalize")
+	info, err := table.Describe(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, info.Attributes)
+}
+
 func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	earlierExecutable := getEarlierExecutable(t)
 	f := newFixture(t, localcluster.Options{ServerCount: 5, Racks: localcluster.NameRacks(3), EarlierExecutable: earlierExecutable})
