@@ -12,6 +12,8 @@ const probeSide, buildSide = 0, 1
 // maxClassCount limits the scans of a join with scansByClass.
 const maxClassCount = 256
 
+const batchGrowthFactor = 8
+
 type joinNode struct {
 	inputs [2]node
 	// isPreserved tells for each side whether its rows without a match are emitted.
@@ -28,6 +30,8 @@ type joinNode struct {
 	// isBatched says that both sides are scans, and that the first key is the build side's row key and a range of the
 	// probe side. The build rows are then joined in batches, each of which reads its own part of the probe side.
 	isBatched bool
+	// limit is that of the consumer. The first batch has at most twice its rows, and each further one grows by batchGrowthFactor.
+	limit rowLimit
 }
 
 // batchMemoryDivisor gives a batch its share of the statement's memory. A smaller one would span too few regions to read them at once. Tests raise it.
@@ -47,17 +51,19 @@ func (n *joinNode) emitRows(x *execution, emit func() bool) bool {
 	firstIndexes := map[string]int{}
 	var key []byte
 	var hasNull bool
+	_, batchRowCount := n.limit.evaluateBounds(x)
 	return n.inputs[buildSide].emitRows(x, func() bool {
 		row := buildRow{values: memory.addRow(x.saveRow(n.keys[buildSide], n.carriedSlots[buildSide]))}
 		if key, hasNull = x.appendKey(key[:0], n.keys[buildSide]); !hasNull {
 			row.nextIndex, firstIndexes[string(key)] = firstIndexes[string(key)], len(rows)
 			memory.addBytes(rowOverheadBytes + len(key))
 		}
-		if rows = append(doubleIfFull(rows, 1), row); !n.isBatched || int64(memory.byteCount) < x.memory.options.StatementMemoryBytes/batchMemoryDivisor {
+		if rows = append(doubleIfFull(rows, 1), row); !n.isBatched ||
+			int64(len(rows)/2) < batchRowCount && int64(memory.byteCount) < x.memory.options.StatementMemoryBytes/batchMemoryDivisor {
 			return true
 		}
 		isComplete := n.emitMatches(x, rows, firstIndexes, &memory, emit)
-		rows = rows[:1]
+		rows, batchRowCount = rows[:1], max(batchRowCount, int64(len(rows)/2*batchGrowthFactor))
 		clear(firstIndexes)
 		memory.releaseAll()
 		return isComplete

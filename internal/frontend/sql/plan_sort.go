@@ -105,6 +105,12 @@ func (n *limitNode) pushConditions(b *builder, conditions []*expression) node {
 		input.limit = n.rowLimit
 	case *scanNode:
 		input.limit = n.rowLimit
+	case *joinNode:
+		input.limit = n.rowLimit
+	case *filterNode:
+		if join, isJoin := input.input.(*joinNode); isJoin {
+			join.limit = n.rowLimit
+		}
 	}
 	return newFilter(n, conditions)
 }
