@@ -91,9 +91,7 @@ func (b *binder) bindValues(s *scope, lists []ast.Node) (query relation) {
 	return query
 }
 
-func (b *binder) bindSetOperation(s *scope, tree *ast.SelectStmt) (query relation) {
-	refuseIf(tree.Op != ast.SETOP_UNION && tree.All, "INTERSECT ALL or EXCEPT ALL")
-	left, right := b.bindUntypedQuery(s, tree.Larg), b.bindUntypedQuery(s, tree.Rarg)
+func (b *binder) newUnion(left, right relation) (query relation, _ *unionNode) {
 	if len(left.columns) != len(right.columns) {
 		panic(value.Errorf(value.SyntaxError, "each UNION query must have the same number of columns"))
 	}
@@ -105,7 +103,12 @@ func (b *binder) bindSetOperation(s *scope, tree *ast.SelectStmt) (query relatio
 			branch.sources, branch.outputs = append(branch.sources, pair[side]), append(branch.outputs, query.columns[index].expression)
 		}
 	}
-	union := &unionNode{inputs: [2]node{branches[0], branches[1]}, outputs: query.getExpressions()}
+	return query, &unionNode{inputs: [2]node{branches[0], branches[1]}, outputs: query.getExpressions()}
+}
+
+func (b *binder) bindSetOperation(s *scope, tree *ast.SelectStmt) relation {
+	refuseIf(tree.Op != ast.SETOP_UNION && tree.All, "INTERSECT ALL or EXCEPT ALL")
+	query, union := b.newUnion(b.bindUntypedQuery(s, tree.Larg), b.bindUntypedQuery(s, tree.Rarg))
 	if query.plan = union; !tree.All {
 		b.removeDuplicates(&query, nil)
 	}
@@ -116,7 +119,8 @@ func (b *binder) bindSetOperation(s *scope, tree *ast.SelectStmt) (query relatio
 	isRight, group := b.newSlot("is right side", value.Boolean), query.plan.(*aggregateNode)
 	union.outputs = append(union.outputs, isRight)
 	var conditions []*expression
-	for side, branch := range branches {
+	for side, input := range union.inputs {
+		branch := input.(*projectNode)
 		branch.sources, branch.outputs = append(branch.sources, newLiteral(value.Boolean, value.NewBoolean(side == 1))), append(branch.outputs, isRight)
 		call := b.resolveFunction([]string{"bool_and", "bool_or"}[side], []*expression{isRight})
 		group.calls = append(group.calls, &aggregateCall{function: call.function, arguments: call.arguments, result: b.newSlot(call.function.Name+"(is right side)", value.Boolean)})
@@ -178,6 +182,7 @@ func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 		return bindKey(key)
 	})
 
+	refuseIf(outer.isRecursiveTerm && len(calls.aggregates) > 0, "an aggregate in the recursive term of a WITH query")
 	if len(calls.sets) > 0 {
 		refuseIf(len(groupKeys)+len(calls.aggregates)+len(calls.windows)+len(distinctKeys) > 0 || having != nil, "a set-returning function with groups, windows or DISTINCT ON")
 		query.plan = &setNode{input: query.plan, calls: calls.sets}

@@ -37,8 +37,9 @@ type scope struct {
 	// correlation, if set, captures the columns that are found in parent.
 	correlation *correlation
 	// refusal, if set, names the unsupported feature of reading a column of parent.
-	refusal      string
-	commonTables map[string]*commonTable
+	refusal         string
+	commonTables    map[string]*commonTable
+	isRecursiveTerm bool
 	// calls is nil in a clause that allows no aggregate.
 	calls                             *selectCalls
 	allowsWindows                     bool

@@ -33,6 +33,7 @@ var knownSettings = func() map[string]setting {
 		{"extra_float_digits", "1", "[123]", true},
 		{"client_min_messages", "notice", "debug[1-5]|log|notice|warning|error", true},
 		{"search_path", `"$user", public`, `(?-i:("?\$user"?, ?)?"?public"?)`, true},
+		{"jit", "off", "off|false", false},
 		{"lock_timeout", "0", "0", false},
 		{"idle_in_transaction_session_timeout", "0", "0", false},
 		{"DateStyle", "ISO, MDY", "iso(, ?mdy)?", false},

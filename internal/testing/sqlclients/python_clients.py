@@ -1,5 +1,6 @@
-"""Prints what psycopg, pandas and SQLAlchemy read from the server that PGHOST names."""
+"""Prints what psycopg, asyncpg, pandas and SQLAlchemy read from the server that PGHOST names."""
 
+import asyncio
 import datetime
 import decimal
 import sys
@@ -41,6 +42,7 @@ with engine.connect() as connection:
     print(pandas.read_sql_table("Meter-Sites", connection).dtypes)
 
 if driver == "psycopg":
+    import asyncpg
     import psycopg
 
     with psycopg.connect() as direct:
@@ -59,3 +61,12 @@ if driver == "psycopg":
         print(sum(1 for _ in direct.cursor().stream("SELECT * FROM readings")))
         with warnings.catch_warnings(action="ignore", category=UserWarning):
             print(pandas.read_sql("SELECT * FROM readings WHERE meter_id = %s ORDER BY 2", direct, params=(2,)))
+
+    async def print_array_results() -> None:
+        connection = await asyncpg.connect()
+        text = "SELECT * FROM readings WHERE meter_id = ANY($1) AND (time = ANY($2) OR kwh = ANY($3)) ORDER BY 1, 2"
+        print(await connection.fetch(text, [1, 3, None], [start], [decimal.Decimal("0.25")]))
+        print(await connection.fetch('SELECT array_agg(latitude ORDER BY latitude), ARRAY[1, NULL] FROM "Meter-Sites"'))
+        await connection.close()
+
+    asyncio.run(print_array_results())

@@ -49,6 +49,7 @@ func init() {
 		"pg_publication":           "oid: oid; name: pubname; bool: puballtables",
 		"pg_publication_namespace": "oid: oid pnpubid pnnspid",
 		"pg_publication_rel":       "oid: oid prpubid prrelid; text: prqual; int2vector: prattrs",
+		"pg_range":                 "oid: rngtypid rngsubtype rngmultitypid",
 		"pg_rewrite":               "oid: oid ev_class; name: rulename",
 		"pg_roles":                 "oid: oid; name: rolname",
 		"pg_sequence":              "oid: seqrelid seqtypid; int8: seqstart seqincrement seqmax seqmin seqcache; bool: seqcycle",

@@ -127,6 +127,12 @@ func init() {
 		}
 		return value.NewText(setting)
 	}, text)
+	// asyncpg turns jit off before it looks up a type.
+	Register(Function{Name: "set_config", Parameters: []*value.Type{text, text, value.Boolean}, Result: text, AcceptsNulls: true,
+		Call: func(_ *value.Context, a []value.Value) value.Value {
+			value.RefuseIf(a[0].GetText() != "jit" || a[1].GetText() != "off", "set_config of anything but jit=off")
+			return a[1]
+		}})
 }
 
 func repeatText(text string, count int64) string {

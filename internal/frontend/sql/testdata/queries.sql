@@ -236,3 +236,19 @@ SELECT to_char(time, 'yyyy-mm-dd hh24:mi:ss FMDay, FMDD.FMMM. FMMonth FMHH12 FMM
 SELECT timestamptz 'epoch', timestamp 'epoch', date 'epoch', interval '1 month - 1 day', statement_timestamp() >= now()
 SELECT (m * 2::float8 ^ g)::real FROM generate_series(-149, 124) g, unnest('{1,-1,3,5,7}'::int[]) m
 SELECT 2::float8 ^ g * 2::float8 ^ h * 2::float8 ^ h FROM generate_series(-340, 340) g, unnest('{-340,0,340}'::int[]) h
+-- Recursive and correlated WITH queries.
+WITH RECURSIVE a AS (SELECT 1) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM a) SELECT * FROM a WHERE n > 3 LIMIT 5
+WITH RECURSIVE a(n, t) AS (VALUES (1, NULL), (1, NULL), (2, 'x') UNION SELECT n * 3 % 7, t FROM a) SELECT t, count(*), sum(n) FROM a GROUP BY 1
+WITH RECURSIVE a(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM a WHERE n < 4), b AS (SELECT n * 2 AS m FROM a) SELECT * FROM a LEFT JOIN b ON n = m
+WITH RECURSIVE a(id, depth) AS (SELECT min(meter_id), 0 FROM meters UNION ALL SELECT meter_id, depth + 1 FROM a JOIN meters ON meter_id IN (id + 1, id + 2) WHERE depth < 4) SELECT depth, count(*), sum(kwh) FROM a JOIN readings ON meter_id = id GROUP BY 1
+WITH RECURSIVE days(day) AS (SELECT min(time) FROM readings UNION ALL SELECT day + interval '1 day' FROM days LEFT JOIN feeders ON false WHERE day < (SELECT max(time) FROM readings)) SELECT count(*), max(day) FROM days
+SELECT feeder_id, (WITH RECURSIVE a(n) AS (SELECT f.feeder_id UNION ALL SELECT n - 1 FROM a WHERE n > f.feeder_id / 2) SELECT sum(n) FROM a) FROM feeders f
+SELECT * FROM feeders f, LATERAL (WITH RECURSIVE a(n) AS (SELECT f.feeder_id UNION SELECT n / 2 FROM a) SELECT n FROM a LIMIT 2) s
+SELECT (WITH a AS (SELECT f.name) SELECT name FROM a) FROM feeders f
+WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT n + 0.5 FROM a WHERE n < 3) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT max(n) FROM a) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT a.n FROM a, a b) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT n FROM feeders LEFT JOIN a ON true) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT n FROM a LIMIT 1) SELECT * FROM a
+WITH RECURSIVE feeders AS (SELECT * FROM feeders) SELECT * FROM feeders

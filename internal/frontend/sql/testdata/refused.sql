@@ -13,14 +13,15 @@ SELECT name FROM feeders GROUP BY ROLLUP (name)
 SELECT name FROM feeders GROUP BY GROUPING SETS ((name), ())
 SELECT 1 INTERSECT ALL SELECT 1
 SELECT 1 EXCEPT ALL SELECT 1
-WITH RECURSIVE a AS (SELECT 1) SELECT * FROM a
+WITH RECURSIVE a AS (SELECT * FROM feeders), feeders AS (SELECT 1) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT n FROM (SELECT * FROM a) s) SELECT * FROM a
 SELECT * FROM generate_series(1, 2) WITH ORDINALITY
 SELECT 1 + generate_series(1, 2)
 SELECT count(*), generate_series(1, 2)
 SELECT sum(feeder_id) OVER (ORDER BY name GROUPS 1 PRECEDING) FROM feeders
 SELECT sum(feeder_id) OVER (ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM feeders
 SELECT (SELECT max(f.feeder_id)) FROM feeders f
-SELECT (WITH a AS (SELECT f.name) SELECT name FROM a) FROM feeders f
+SELECT (WITH a AS (SELECT f.name) SELECT (SELECT name FROM a)) FROM feeders f
 SELECT f FROM feeders f
 SELECT (1, 2) IN (SELECT 1, 2)
 SELECT name COLLATE "ucs_basic" FROM feeders
@@ -48,6 +49,7 @@ SELECT now() AT TIME ZONE 'CET'
 SELECT date_trunc('century', now())
 SELECT 'a b' ~ '\ba'
 SELECT random()
+SELECT set_config('TimeZone', 'Asia/Dubai', false)
 SELECT date 'Jan 8 2027'
 SELECT 'now'::timestamptz
 SELECT interval 'P1D'
