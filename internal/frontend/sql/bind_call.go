@@ -27,7 +27,12 @@ func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
 	name := getSystemName(tree.Funcname)
 	refuseIf(tree.FuncVariadic, "VARIADIC")
 	aggregateCount, windowCount := s.aggregateUseCount, s.windowUseCount
-	arguments := b.bindExpressions(s, getItems(tree.Args))
+	arguments := mapSlice(getItems(tree.Args), func(argument ast.Node) *expression {
+		if row, isRow := removeParentheses(argument).(*ast.RowExpr); isRow && name == "count" {
+			return b.newRow(b.bindExpressions(s, getItems(row.Args)))
+		}
+		return b.bindExpression(s, argument)
+	})
 	order := b.bindSortKeys(tree.AggOrder, func(key ast.Node) *expression { return b.bindExpression(s, key) })
 	filter := b.bindCondition(s, "FILTER", tree.AggFilter)
 	if name == "count" && tree.AggStar {

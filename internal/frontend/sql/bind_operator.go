@@ -94,11 +94,15 @@ func (b *binder) bindOperator(s *scope, tree *ast.A_Expr) *expression {
 			result = left
 		}
 		return b.newOperation(caseOperation, result.resultType, equality, newLiteral(result.resultType, value.Null), result)
-	case ast.AEXPR_BETWEEN, ast.AEXPR_NOT_BETWEEN:
+	case ast.AEXPR_BETWEEN, ast.AEXPR_NOT_BETWEEN, ast.AEXPR_BETWEEN_SYM, ast.AEXPR_NOT_BETWEEN_SYM:
 		bounds := b.bindExpressions(s, tree.Rexpr.(*ast.NodeList).Items)
-		return b.negateIf(tree.Kind == ast.AEXPR_NOT_BETWEEN, b.newCondition(andOperation, b.resolveCall(">=", left, bounds[0]), b.resolveCall("<=", left, bounds[1])))
+		isBetween := b.newCondition(andOperation, b.resolveCall(">=", left, bounds[0]), b.resolveCall("<=", left, bounds[1]))
+		if tree.Kind == ast.AEXPR_BETWEEN_SYM || tree.Kind == ast.AEXPR_NOT_BETWEEN_SYM {
+			isBetween = b.newCondition(orOperation, isBetween, b.newCondition(andOperation, b.resolveCall(">=", left, bounds[1]), b.resolveCall("<=", left, bounds[0])))
+		}
+		return b.negateIf(tree.Kind == ast.AEXPR_NOT_BETWEEN || tree.Kind == ast.AEXPR_NOT_BETWEEN_SYM, isBetween)
 	}
-	panic(value.Unsupportedf("SIMILAR TO or BETWEEN SYMMETRIC"))
+	panic(value.Unsupportedf("SIMILAR TO"))
 }
 
 // compareRows expands (a, b) > (x, y) to a >= x AND (a > x OR b > y), whose first part can become a key range.
@@ -163,7 +167,9 @@ func (b *binder) bindQuantifier(operator string, isAll bool, operand, array *exp
 
 func (b *binder) bindSubLink(s *scope, tree *ast.SubLink) *expression {
 	var operand *expression
-	if tree.Testexpr != nil {
+	if row, isRow := removeParentheses(tree.Testexpr).(*ast.RowExpr); isRow && tree.SubLinkType == ast.ANY_SUBLINK && (tree.OperName == nil || getSystemName(tree.OperName) == "=") {
+		return b.bindRowMembership(s, b.bindExpressions(s, getItems(row.Args)), tree.Subselect)
+	} else if tree.Testexpr != nil {
 		operand = b.bindExpression(s, tree.Testexpr)
 	}
 	captured := &correlation{}

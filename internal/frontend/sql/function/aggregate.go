@@ -1,6 +1,7 @@
 package function
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -173,8 +174,7 @@ func addFloatDeviation(state, next value.Value) value.Value {
 
 func definePercentiles() {
 	definePercentile := func(name string, operand *value.Type, pick func(rows [][]value.Value, fraction float64) value.Value) {
-		defineAggregate(name, operand, Aggregate{IsOrderedSet: true, Reduce: func(rows [][]value.Value) value.Value {
-			fraction := rows[0][1]
+		pickChecked := func(rows [][]value.Value, fraction value.Value) value.Value {
 			if fraction.IsNull() {
 				return value.Null
 			}
@@ -182,7 +182,14 @@ func definePercentiles() {
 				panic(value.Errorf(value.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", fraction.GetFloat()))
 			}
 			return pick(rows, fraction.GetFloat())
-		}}, value.Float8, operand)
+		}
+		defineAggregate(name, operand, Aggregate{IsOrderedSet: true, Reduce: func(rows [][]value.Value) value.Value { return pickChecked(rows, rows[0][1]) }}, value.Float8, operand)
+		defineAggregate(name, cmp.Or(operand.Array, AnyArray), Aggregate{IsOrderedSet: true, Reduce: func(rows [][]value.Value) value.Value {
+			if rows[0][1].IsNull() {
+				return value.Null
+			}
+			return value.NewArray(mapSlice(rows[0][1].GetElements(), func(fraction value.Value) value.Value { return pickChecked(rows, fraction) }))
+		}}, value.Float8.Array, operand)
 	}
 	definePercentile("percentile_disc", AnyElement, func(rows [][]value.Value, fraction float64) value.Value {
 		return rows[max(int(math.Ceil(fraction*float64(len(rows))))-1, 0)][0]

@@ -118,6 +118,12 @@ func Resolve(name string, arguments []*value.Type) (function *Function, paramete
 		return argument == parameter || parameter.IsPreferred && parameter.Category == argument.Category
 	})
 	candidates = resolveUnknowns(candidates, arguments)
+	// The last rule assumes that the unknown arguments have the one type of the others.
+	if known := slices.Compact(slices.DeleteFunc(slices.Clone(arguments), func(t *value.Type) bool { return t == value.Unknown })); len(candidates) > 1 && len(known) == 1 {
+		if kept := slices.DeleteFunc(slices.Clone(candidates), func(f *Function) bool { return !f.acceptsTypes(slices.Repeat(known, len(arguments))) }); len(kept) == 1 {
+			candidates = kept
+		}
+	}
 	if len(candidates) > 1 {
 		panic(value.Errorf(value.AmbiguousFunction, "%s is not unique; add explicit type casts", describeCall()))
 	}

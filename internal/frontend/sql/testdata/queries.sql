@@ -252,3 +252,22 @@ WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT a.n FROM a, a b) SELECT * FROM a
 WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT n FROM feeders LEFT JOIN a ON true) SELECT * FROM a
 WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT n FROM a LIMIT 1) SELECT * FROM a
 WITH RECURSIVE feeders AS (SELECT * FROM feeders) SELECT * FROM feeders
+-- Rows in IN and count, BETWEEN SYMMETRIC, and several percentiles at once.
+SELECT meter_id, time, kwh FROM readings WHERE (meter_id, time) IN (SELECT meter_id, max(time) FROM readings GROUP BY 1)
+SELECT meter_id, time, (quality, round(kwh)) IN (SELECT quality, round(kwh)::int FROM readings WHERE meter_id = 1), (meter_id, quality) NOT IN (SELECT meter_id::numeric, min(quality) FROM readings GROUP BY 1) FROM readings
+SELECT a, b, (a, b) IN (VALUES (1, 1), (2, NULL)), (a, b) = ANY (SELECT 1, 2.0), (a, b) NOT IN (SELECT 1, 1 WHERE false), (a, '1') IN (SELECT b, 1) FROM unnest(ARRAY[1, 2, 3, NULL]) a, unnest(ARRAY[1, 2, NULL]) b
+SELECT feeder_id, (feeder_id, count(*)) IN (SELECT f.feeder_id, 2 FROM feeders f WHERE f.feeder_id <= m.feeder_id) FROM meters m GROUP BY 1
+SELECT m.meter_id FROM meters m LEFT JOIN feeders f USING (feeder_id) WHERE (f.feeder_id, f.name) NOT IN (SELECT 1, 'x' WHERE false)
+SELECT (1, 2) IN (SELECT 1)
+SELECT count(DISTINCT (meter_id, quality)), count(DISTINCT (quality, kwh)), count((quality, kwh)) FROM readings
+SELECT meter_id, count(DISTINCT (time::date, quality)) FILTER (WHERE kwh > 0) FROM meters LEFT JOIN readings USING (meter_id) GROUP BY 1
+SELECT count((f.name, f.feeder_id)), count(DISTINCT (f.name, f.feeder_id)) FROM meters m LEFT JOIN feeders f ON false
+SELECT a, a BETWEEN SYMMETRIC 3 AND 2, a NOT BETWEEN SYMMETRIC 1.5 AND 3, a BETWEEN SYMMETRIC NULL AND 2 FROM unnest(ARRAY[1, 2, 3, 4, NULL]) a
+SELECT meter_id, percentile_cont(ARRAY[0.9, NULL, 0.25]) WITHIN GROUP (ORDER BY kwh), percentile_disc(ARRAY[1, 0, 0.5]) WITHIN GROUP (ORDER BY time DESC) FROM readings GROUP BY 1
+SELECT percentile_disc(ARRAY[]::float8[]) WITHIN GROUP (ORDER BY kwh), percentile_disc(NULL::float8[]) WITHIN GROUP (ORDER BY kwh), percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY kwh) FILTER (WHERE false) FROM readings
+SELECT percentile_cont(ARRAY[0.5, 2]) WITHIN GROUP (ORDER BY kwh) FROM readings
+SELECT percentile_cont($1) WITHIN GROUP (ORDER BY kwh) FROM readings -- parameters: 0.5
+SELECT percentile_disc($1) WITHIN GROUP (ORDER BY kwh) FROM readings -- parameters: 0.5
+SELECT percentile_disc($1) WITHIN GROUP (ORDER BY time) FROM readings -- parameters: 0.5
+SELECT date '2027-01-08' + '1'
+SELECT interval '1 day' * '2', now() + '1 day' > now()

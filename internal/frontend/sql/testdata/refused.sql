@@ -23,10 +23,9 @@ SELECT sum(feeder_id) OVER (ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM feeders
 SELECT (SELECT max(f.feeder_id)) FROM feeders f
 SELECT (WITH a AS (SELECT f.name) SELECT (SELECT name FROM a)) FROM feeders f
 SELECT f FROM feeders f
-SELECT (1, 2) IN (SELECT 1, 2)
+SELECT (1, 2) < ANY (SELECT 1, 2)
 SELECT name COLLATE "ucs_basic" FROM feeders
 SELECT name SIMILAR TO 'a' FROM feeders
-SELECT 2 BETWEEN SYMMETRIC 3 AND 1
 SELECT concat(VARIADIC ARRAY['a'])
 SELECT make_date(year => 2026, month => 1, day => 1)
 SELECT (ARRAY[1, 2])[1:2]
