@@ -64,10 +64,13 @@ A later review added 14 combinations of key layouts and encodings with 1,500 que
 
 A second review wrote 420 statements as analysts, BI tools and ORMs do, and 100 on the catalog and the settings. Its findings are bugs W860 to W865. Of the first 332, 149 had PostgreSQL's result and 87 were refused; afterwards 165 and 71. The additions were chosen by what psycopg, asyncpg's pool, JDBC and Django send.
 
+asyncpg looks up an array's type with a recursive query. Recognizing that text would have tied the gateway to one release of one driver, so `WITH RECURSIVE` is implemented. The recursive term must have the reference directly in its `FROM`, which implies PostgreSQL's rules for it. `(a, b) IN (SELECT …)` searches sorted rows in the gateway and becomes no key range, so a join is faster.
+
 These remain:
 
+- `time + '2027-01-01'` reads the literal as a date. PostgreSQL reads it as an interval and fails.
 - An error in a value that the result does not need depends on the plan, as it does in PostgreSQL.
 - `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.
-- The most frequent refusals are `ROLLUP`, `WITH RECURSIVE`, `(a, b) IN (SELECT …)`, `count(t.*)`, `corr`, `ln`, `regexp_replace`, `to_char` of a number, and JSON. asyncpg cannot send an array, because it reads the type with a recursive query. Django's `inspectdb` needs `WITH ORDINALITY`.
+- The most frequent refusals are `ROLLUP`, `count(t.*)`, `corr`, `ln`, `regexp_replace`, `to_char` of a number, and JSON. Django's `inspectdb` needs `WITH ORDINALITY`.
 - The catalog describes regiondb, so its sizes, roles and system objects differ. `indkey::int2[]` starts at 1 instead of 0.
 - A cursor starts its query at the first `FETCH`, also `WITH HOLD`.

@@ -67,7 +67,7 @@ Every result was equal. DuckDB's Q6 is slow because of its time zones.
 | A memtable's run ends after 32 rows if the reducer may seek (da966e5d) | Q4 on an unflushed day | 29 ms | 13 ms |
 | [The reducer gathers unflushed rows](read-speed.md), and other changes of the engine | Q11 on an unflushed day | 620 ms | 201 ms |
 
-The join has a cost: `WHERE EXISTS (…) LIMIT 10` now reads a whole batch of meters, where it sent ten requests. A measurement is a key only if it is the only one, since `(meter, kwh)` would make most rows a group. A column of unique values, such as a register, still does that.
+Under a `LIMIT`, the join's first batch has twice the limit's rows, and each further one eight times as many. In three alternating runs of 20 queries on three days (busy), `WHERE EXISTS (…) LIMIT 10` fell from 28.9–30.2 ms to 1.7–1.9. A `NOT EXISTS` that never reaches its limit of 100 rose from 41.9–43.9 ms to 46.0–48.3. A measurement is a key only if it is the only one, since `(meter, kwh)` would make most rows a group. A column of unique values, such as a register, still does that.
 
 A loop without calls for the sums of a load curve gained nothing, and was not committed. Searching a block's last run first gained little, and would cost each get a comparison.
 
@@ -76,6 +76,15 @@ A loop without calls for the sums of a load curve gained nothing, and was not co
 **One day of a meter costs 5 µs before its first row, and 3.5 ns for each row** (busy, compacted). Half of that is the seek: three searches of key runs, the cache, and the header of a block. No part exceeds a fifth. DuckDB has no cost for a meter, and about 65 ns for a row, so a day of 96 rows is where the two meet. Twice its speed would need a reducer that takes a block of many meters as one batch, and blocks that hold one day.
 
 Q4 first scans all meters for the feeder, at 200 ns a row in one region, where PostgreSQL has an index. That is half of its time.
+
+Later profiles on three days of data (busy) found no small change that would meet a target:
+
+| Query | Servers' CPU |
+| --- | --- |
+| Q11 | Sums 23%, decoding 16%, finding each row's group 7%, the reducer's work for each meter's key 26% |
+| Q11, unflushed | The reducer 46%, the memtable's cursor 28%; no function has 10% by itself |
+| All columns of one feeder's meters | Rows of row blocks 69%, columnar blocks 24%; no function has 7% by itself |
+| Q4, after the balancer had split the busy meters into seven regions | 5.3 ms instead of 8.1, of which the meters took 1.5. The reducer 37%, seeks 20%. |
 
 A query uses one processor of each server, so a table of one region is read by one core.
 
