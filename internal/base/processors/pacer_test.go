@@ -27,6 +27,7 @@ func TestPacerRunsForTheIntervalOrAsLongAsItsLastYield(t *testing.T) {
 			time.Sleep(stepDuration)
 			pacer.CountStep()
 		}
+		require.Len(t, runDurations, len(expectedRunDurations))
 		require.InDeltaSlice(t, expectedRunDurations, runDurations, float64(2*stepsPerClockRead*stepDuration))
 	})
 }
