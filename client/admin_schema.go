@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
@@ -37,23 +36,8 @@ func (t *Table) SetSchema(ctx context.Context, definition TableSchema) error {
 			return change, fmt.Errorf("alter table %q: %w", t.name, err)
 		}
 		change.SetAttributes[schema.Attribute] = []byte(parsed.GetEncoding())
-		return change, t.checkSchemaSupport(ctx)
+		return change, nil
 	})
-}
-
-// checkSchemaSupport is for a leader of release 0.5.0, which would store a schema that no server can query.
-// Routes carry the cluster version, and a finalization returns only when the servers have the new one.
-func (t *Table) checkSchemaSupport(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, t.client.timeout)
-	defer cancel()
-	err := t.client.router.reloadRoutes(ctx, t.name, nil)
-	if err == nil && t.client.router.cache.Load().clusterVersion < clusterversion.V4 {
-		err = fmt.Errorf("a table's schema needs cluster version 4: run `regiondb upgrade finalize`: %w", ErrInvalid)
-	}
-	if err != nil {
-		return fmt.Errorf("alter table %q: %w", t.name, err)
-	}
-	return nil
 }
 
 // GetSchema returns the table's schema, if it has one.

@@ -100,16 +100,10 @@ func (r *router) loadRoute(ctx context.Context, tableName string, target clientr
 func (r *router) refreshRoutes(ctx context.Context, tableName string, key []byte) {
 	ctx, cancel := context.WithTimeout(ctx, lookupAttemptTimeout)
 	defer cancel()
-	_ = r.reloadRoutes(ctx, tableName, key)
-}
-
-func (r *router) reloadRoutes(ctx context.Context, tableName string, key []byte) error {
-	endLoad, err := r.beginLoad(ctx, tableName)
-	if err != nil {
-		return err
+	if endLoad, err := r.beginLoad(ctx, tableName); err == nil {
+		defer endLoad()
+		_ = r.loadRoutesAround(ctx, tableName, clientrpc.Target{Key: key})
 	}
-	defer endLoad()
-	return r.loadRoutesAround(ctx, tableName, clientrpc.Target{Key: key})
 }
 
 // loadRoutesAround follows beginLoad.
