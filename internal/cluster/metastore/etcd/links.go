@@ -90,26 +90,29 @@ func (m *Member) probeLinks(ctx context.Context, voter *instance, previous *link
 			next.failureCounts[id] = previous.failureCounts[id] + 1
 		}
 	}
-	next.reachesMajority = min(answerCount, m.countProbingSlots()) >= m.config.getMajority()
+	next.reachesMajority = min(answerCount, 1+len(m.listProbingSlots())) >= m.config.getMajority()
 	return next
 }
 
-// countProbingSlots counts this slot, and those that have connected within inboundProbeTimeout.
-func (m *Member) countProbingSlots() int {
-	slotCount := 1
+// listProbingSlots returns the slots that have connected to this one within inboundProbeTimeout.
+func (m *Member) listProbingSlots() (slots []int) {
 	for slot := range m.probeTimes {
 		if probeTime := m.probeTimes[slot].Load(); probeTime != nil && time.Since(*probeTime) < inboundProbeTimeout {
-			slotCount++
+			slots = append(slots, slot)
 		}
 	}
-	return slotCount
+	return slots
 }
 
-// handOverLeadership prefers a voter that reaches a majority, and otherwise takes a silent one.
+// handOverLeadership prefers a voter that reaches a majority, then one that can dial while the leader cannot, and then a silent one.
 // It reports false if the voters answer over open connections and are no better off, as when DNS fails for all.
 func (m *Member) handOverLeadership(ctx context.Context, leader *instance) bool {
 	answers := m.pollAllSlots(ctx)
 	candidates := answers.listSlots((*pb.GateReport).GetReachesMajority)
+	// Without the leader's own probes, such a voter may lack a majority of inbound ones.
+	if probingSlots := m.listProbingSlots(); 1+len(probingSlots) >= answers.getMajority() {
+		candidates = append(candidates, probingSlots...)
+	}
 	if answers.countSlots(isAnswered) < answers.getMajority() {
 		candidates = append(candidates, answers.listSlots(isSilent)...)
 	}

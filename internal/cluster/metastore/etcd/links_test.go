@@ -115,6 +115,39 @@ func TestLeaderThatRefusesConnectionsHandsOver(t *testing.T) {
 	c.waitUntil("another slot leads", func() bool { return c.nodes[(leader+1)%3].IsLeader() || c.nodes[(leader+2)%3].IsLeader() })
 }
 
+// dialFaultNetwork keeps its open connections, and opens no others while failsDials is set.
+type dialFaultNetwork struct {
+	transport.Network
+	failsDials atomic.Bool
+}
+
+func (n *dialFaultNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.failsDials.Load() {
+		return nil, syscall.EADDRNOTAVAIL
+	}
+	return n.Network.Dial(ctx, address)
+}
+
+// See journal/bug-H960-leader-cannot-dial.md.
+func TestLeaderThatCannotDialHandsOverWhileAFollowerIsDown(t *testing.T) {
+	c, networks := newCluster(t, 3), make([]dialFaultNetwork, 3)
+	for slot := range networks {
+		networks[slot].Network = c.fabric.GetHost(c.coordinators[slot].Name)
+		c.startNode(slot, allowBootstrap, func(config *Config) { config.Network = &networks[slot] })
+	}
+	c.waitUntilReady(c.listSlots()...)
+	leader := c.findLeader()
+	follower := c.nodes[(leader+1)%3]
+	c.waitUntil("the leader has probed its links", func() bool { return c.nodes[leader].getReport().ReachesMajority })
+	c.nodes[leader].pollAllSlots(c.getContext()) // It opens the connections that stay.
+	c.stopNodes((leader + 2) % 3)
+	networks[leader].failsDials.Store(true)
+	for slot := range follower.probeTimes { // They would expire at about the first attempt of a handover.
+		follower.probeTimes[slot].Store(nil)
+	}
+	c.waitUntil("the remaining follower leads", follower.IsLeader)
+}
+
 // lowMTUNetwork drops a dialed connection's data from its first transfer above 1,400 bytes in an affected direction.
 type lowMTUNetwork struct {
 	transport.Network
