@@ -1,6 +1,8 @@
 package coordinator_test
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -8,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
@@ -48,6 +52,36 @@ func TestEvictedServerKeepsItsIncarnationAndGetsItsRegionsBack(t *testing.T) {
 		require.Equal(t, owners, f.listOwners())
 		require.Equal(t, incarnations, f.listIncarnations())
 		f.requireRows()
+	})
+}
+
+// See journal/bug-H961-failure-after-an-eviction.md.
+func TestFailureOfAnEvictedServerIsReportedAtOnce(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		key := formatKey(slices.Index(f.listOwners(), "server-2") * keysPerRegion)
+		var tables []*client.Table
+		for range 12 {
+			tables = append(tables, f.OpenClient().Table(tableName))
+		}
+		getRows := func() error {
+			_, errs := syncutil.CallEach(tables, syncutil.Unlimited, func(table *client.Table) (client.Row, error) { return table.Get(t.Context(), key, nil) })
+			return errors.Join(errs...)
+		}
+		for range 8 { // Each client then has a standing poll.
+			require.NoError(t, getRows())
+			time.Sleep(time.Second)
+		}
+		removeLatency := f.injectLatency(latencyFaults["throttle"], "server-2")
+		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf("server-2") == 0 })
+		removeLatency()
+		f.KillServer("server-2")
+		result := make(chan error, 1)
+		go func() { result <- getRows() }()
+		f.waitUntilFenced("server-2")
+		fenceTime := time.Now()
+		require.NoError(t, <-result)
+		require.Less(t, time.Since(fenceTime), 20*time.Millisecond)
 	})
 }
 
