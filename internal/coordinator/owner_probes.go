@@ -82,15 +82,19 @@ func (p *ownerProbes) hasReplied(incarnation uint64) bool {
 	return time.Since(p.probes[incarnation].replyTime) < ownerReplyTimeout
 }
 
-// waitForReplies returns when every owner of planned has a recent reply, or after timeout.
+// waitForReplies returns when every owner of planned has a recent reply or is fenced, or after timeout.
 func (p *ownerProbes) waitForReplies(ctx context.Context, planned []metastore.Region, timeout time.Duration) {
 	owners := collectOwners(planned)
 	p.startProbes(owners)
 	ctx, cancel := context.WithTimeout(ctx, min(timeout, ownerReplyTimeout/2)) // The other replies must still count.
 	defer cancel()
-	_ = p.replied.WaitUntil(ctx, func() bool { // The others are assigned by a later attempt.
-		return !slices.ContainsFunc(slices.Collect(maps.Keys(owners)), func(owner uint64) bool { return !p.hasReplied(owner) })
-	})
+	for _, owner := range slices.Sorted(maps.Keys(owners)) {
+		if server, unfenced := p.caller.tracker.getLiveServer(owner); server != nil {
+			waitContext, cancelWait := syncutil.LinkContexts(ctx, unfenced)
+			_ = p.replied.WaitUntil(waitContext, func() bool { return p.hasReplied(owner) }) // The others are assigned by a later attempt.
+			cancelWait()
+		}
+	}
 }
 
 // collectOwners returns the incarnations that the routes of regions name.

@@ -123,15 +123,40 @@ func TestActivationOutlastsALeaderWhileNoManifestCommits(t *testing.T) {
 	})
 }
 
+func (f *fixture) createManyRegions() {
+	spec := client.TableSpec{Name: "many", Families: []client.Family{{Name: family}}}
+	for index := range 1599 {
+		spec.SplitKeys = append(spec.SplitKeys, fmt.Appendf(nil, "%04d", index))
+	}
+	require.NoError(f.t, f.client.CreateTable(f.t.Context(), spec))
+	time.Sleep(2 * time.Second)
+}
+
+// See journal/bug-H962-activation-awaits-fenced-successor.md.
+func TestActivationDoesNotWaitForAFencedSuccessor(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6, HasSupervisors: true}, func(t *testing.T, f *fixture) {
+		f.createManyRegions()
+		getRouteCount := func(incarnation uint64) int {
+			return len(f.Servers["server-3"].GetCatalog().ListRoutesOf(incarnation, 0))
+		}
+		incarnation := f.findServerRecord("server-1").Incarnation
+		regionCount := getRouteCount(incarnation)
+		for _, name := range coordinatorNames {
+			f.Fabric.SetLinkDelay(name, "server-2", time.Second, time.Second)
+		}
+		f.KillServer("server-1")
+		time.Sleep(25 * time.Millisecond)
+		require.Equal(t, regionCount, getRouteCount(incarnation), "the activation did not wait for server-2")
+		f.KillServer("server-2")
+		time.Sleep(5 * time.Millisecond)
+		require.Less(t, getRouteCount(incarnation), regionCount)
+	})
+}
+
 // The other path takes over 2 s for 8,000 regions.
 func TestActivationOfManyRegionsWaitsForALateSuccessor(t *testing.T) {
 	runCluster(t, memcluster.Options{HasSupervisors: true}, func(t *testing.T, f *fixture) {
-		spec := client.TableSpec{Name: "many", Families: []client.Family{{Name: family}}}
-		for index := range 1599 {
-			spec.SplitKeys = append(spec.SplitKeys, fmt.Appendf(nil, "%04d", index))
-		}
-		require.NoError(t, f.client.CreateTable(t.Context(), spec))
-		time.Sleep(2 * time.Second)
+		f.createManyRegions()
 		incarnation := f.findServerRecord("server-1").Incarnation
 		regionCount := len(f.Servers["server-1"].GetCatalog().ListRoutesOf(incarnation, 0))
 		for _, name := range coordinatorNames {

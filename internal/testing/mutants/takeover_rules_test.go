@@ -84,6 +84,11 @@ var takeoverMutants = []mutant{
 		"server", "WaitsForALateSuccessor",
 	},
 	{
+		"takeover: an activation does not wait for a fenced successor",
+		"coordinator/owner_probes.go", "syncutil.LinkContexts(ctx, unfenced)", "syncutil.LinkContexts(ctx, context.WithoutCancel(unfenced))",
+		"server", "DoesNotWaitForAFencedSuccessor",
+	},
+	{
 		"takeover: the seals do not wait for the log's writer",
 		"replication/wal/tail.go", " && server.Incarnation != r.incarnation", "",
 		"replication/wal", "DoesNotWaitForTheSilentWriter",
