@@ -54,6 +54,7 @@ A pass no longer waits for the steps of the last one, so a copy of gigabytes del
 | A measured capacity ends only after six hours, or at 1.5 times its rate | Simulation: after a minute at a tenth of its speed, a server kept 16 of 50 regions, and so could never show that rate | It also ends when a request takes half of the processor time that it took then |
 | Receivers within 1.1 times the mean, whatever the source's rate | Simulation: one of four servers, at a tenth of its speed, lowered the mean so far that no other had room | Their limit rises by their share of its deficit |
 | Offered load as 1.4 times the served for every saturated server | Simulation: a server at 85% without a queue fell to 47% beside a mean of 72%, and was refilled 10 minutes later; seed 126006 never came to rest | Only with a queue, or above 93%. A lower limit for the counts' receivers, 75%, only made other seeds fail. |
+| That factor in a cluster near its capacity | Simulation of 12 servers at 90%: a relief left its source at 65% and filled the others to 96%, so the next one was saturated minutes later. Minutes 10 to 40 had 8.2 steps on average and up to 45, over the test's limit in 7 of 100 seeds | The excess is at most twice the cluster's idle share: 3.7 steps, up to 17, and none over the limit. At 1.5 times, one was. With four servers, one late relief still exceeds the limit of 8 steps, in 3 of 200 runs instead of 2. |
 | 16 moves a pass | Four passes for 59 parts | As many as there are servers |
 
 A move copies whole files, so 59 parts would each copy their parent three times. I first made the planner wait for their compaction. The owner now rewrites a part under a quarter of its file before it copies it. I expected that to shorten the moves, and it did not with a parent of 5 MB: the limit of 16 was the cause. Its gain for a large parent is arithmetic.

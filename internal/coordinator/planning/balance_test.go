@@ -326,7 +326,7 @@ func TestClusterNearItsCapacityComesToRest(t *testing.T) {
 	for _, utilization := range []float64{0.8, 0.9, 0.97, 1.05} {
 		runSeeds(t, []int{4, 12}, func(t *testing.T, s *simulation) {
 			regionCount := len(s.addTable(1, 16*len(s.servers), utilization*s.getCapacity(), 0.8))
-			s.runFor(2 * planning.HotMemory) // The counts are evened out after the first.
+			s.runFor(10 * time.Minute)
 			require.Less(t, s.runFor(30*time.Minute), regionCount/8, "utilization=%v", utilization)
 			require.Less(t, len(s.regions), 2*regionCount, "utilization=%v", utilization)
 		})

@@ -20,6 +20,9 @@ const (
 	// demandFactor estimates the offered rate of a saturated server from the served one,
 	// unless it has no queue and is below fullUtilization: it then serves all that is offered.
 	demandFactor, fullUtilization = 1.4, 0.93
+	// The estimated excess is at most headroomFactor times the idle share of the cluster. A larger
+	// one would fill the receivers until the next server is saturated.
+	headroomFactor = 2
 	// minSustainedShare of the rate of a saturated server must have lasted for two intervals.
 	minSustainedShare = 0.6
 	// The saturation of a server that has given up or received load is outdated for this many report intervals.
@@ -64,7 +67,7 @@ func (c measuredCapacity) isRefutedBy(sustainedRate float64, saturation Saturati
 
 // serverLoad is the load of one server as the planned steps leave it.
 type serverLoad struct {
-	// rate is the served rate times scale, which is demandFactor for a server that cannot serve all.
+	// rate is the served rate times scale, which is up to demandFactor for a server that cannot serve all.
 	rate, scale, utilization float64
 	// capacity is infinite unless it was measured.
 	capacity           float64
@@ -84,7 +87,7 @@ func (r *Region) getSustainedRate() float64 { return min(r.RequestRate-r.SweepRa
 // last two. So neither a burst nor the order of the reports, when a load starts or ends, makes a server hot.
 func (b *balancePass) measureLoads() {
 	sustainedRates, displacedRates := make([]float64, len(b.servers)), make([]float64, len(b.servers))
-	var peakMean, servedRate, busyCoreCount float64
+	var peakMean, servedRate, busyCoreCount, meanUtilization float64
 	var saturatedCount int
 	for index, server := range b.servers {
 		var previousRate float64
@@ -97,7 +100,7 @@ func (b *balancePass) measureLoads() {
 		}
 		peakMean += max(server.rate, previousRate) / float64(len(b.servers))
 		servedRate, busyCoreCount = servedRate+server.rate, busyCoreCount+server.Saturation.Utilization*server.Saturation.ProcessorCount
-		server.scale = 1
+		server.scale, meanUtilization = 1, meanUtilization+server.Saturation.Utilization/float64(len(b.servers))
 		if server.Saturation.IsQueueing {
 			saturatedCount++
 		}
@@ -114,7 +117,7 @@ func (b *balancePass) measureLoads() {
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
 		if server.isSaturated && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization) {
-			server.scale = demandFactor
+			server.scale = min(demandFactor, 1+headroomFactor*(1-meanUtilization))
 		}
 		// A split disturbs the load, and has been useless unless its parts move.
 		if atSplit, hasSplit := b.splitLoads[server.Id]; hasSplit && len(server.owned) > 0 {
