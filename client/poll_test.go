@@ -292,7 +292,7 @@ func TestClientsConnectToAReturningServerInAdvanceAndInTurn(t *testing.T) {
 		require.Zero(t, countConnected())
 
 		cluster.startServer(returningID)
-		time.Sleep(clientCount / 4 * time.Millisecond)
+		time.Sleep(clientCount / 4 * 500 * time.Microsecond) // A quarter of the spread of arrivals.
 		require.InDelta(t, clientCount/4, countConnected(), clientCount/6)
 		time.Sleep(time.Second)
 		require.Equal(t, clientCount, countConnected())

@@ -19,6 +19,16 @@ A model that wrote none of them read the fixes for lost data and wrong answers, 
 - A gateway of 0.5.0 beside new servers: the writes that relied on claims are refused with the cause.
 - A server of 0.4.0 that is paused while the others are raised to version 3. The cluster waits for `declare-gone`. After the server resumed, it returned no old value and lost no write.
 
+## Takeover, eviction and client
+
+Another model read these changes, with a second failure at each step. It found no lost data, no second owner and no wrong answer.
+
+- It fixed three waits: [H960](bug-H960-leader-cannot-dial.md), [H961](bug-H961-failure-after-an-eviction.md) and [H962](bug-H962-activation-awaits-fenced-successor.md).
+- `TestClusterNearItsCapacityComesToRest` had been given 20 minutes to settle, and still failed on new seeds. [The balancer](balancer.md) was at fault, and the test has its 10 minutes again.
+- The test of a return's streams covered only their two bounds, and now has a case between them. No test bounds a return's rate any more, because the budget that did is gone.
+- The tests of permanent limits, of evictions and of the delayed commits are as strict as before. The in-memory test of H148 changes the leader itself, so only the test with etcd shows the handover.
+- It only read the shared request ids, the learner's earlier stop, the region index, the fix of H33, and the behavior beside 0.5.0. An owner of 0.5.0 makes ordinary moves of an eviction, so the balancer refills it instead of a return.
+
 ## Left as it is
 
 - [B42](bug-B42-protected-copy-judges-each-region.md) after a promotion: the copy equals its source, and a protection never stopped writes of single rows.

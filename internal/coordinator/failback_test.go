@@ -81,7 +81,7 @@ func TestNothingMovesWhileARackIsExpectedBack(t *testing.T) {
 }
 
 func TestReturnHasOneStreamForEachOwnerWithinItsLimits(t *testing.T) {
-	for serverCount, expectedStreamCount := range map[int]int64{4: 3, 16: 8} {
+	for serverCount, expectedStreamCount := range map[int]int64{4: 3, 6: 5, 16: 8} {
 		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
 			var isHeld atomic.Bool
 			var heldCount atomic.Int64
