@@ -55,7 +55,10 @@ func (c *connection) executeCommand(p *portal, maxRowCount int64) string {
 		if !isHeld && !isInBlock {
 			panic(value.Errorf(value.NoActiveTransaction, "DECLARE CURSOR can only be used in transaction blocks"))
 		}
-		c.addPortal(tree.PortalName, &portal{statement: &preparedStatement{Statement: p.statement.Statement, text: p.statement.text}, parameters: p.parameters, isHeld: isHeld})
+		cursor := &portal{statement: &preparedStatement{Statement: p.statement.Statement, text: p.statement.text}, parameters: p.parameters, isHeld: isHeld}
+		if c.addPortal(tree.PortalName, cursor); isHeld { // Its query needs the now() and the time zone of this transaction.
+			c.advancePortal(cursor, 1)
+		}
 		return "DECLARE CURSOR"
 	case *ast.FetchStmt:
 		cursor := c.getPortal(tree.PortalName)

@@ -49,7 +49,7 @@ func exchangeMessages(t *testing.T, connection *pgconn.PgConn, requests messages
 		require.NoError(t, err)
 		if failure, isFailure := reply.(*pgproto3.ErrorResponse); isFailure {
 			replies = append(replies, failure.Code)
-		} else if _, isNotice := reply.(*pgproto3.NoticeResponse); !isNotice {
+		} else if notice, isNotice := reply.(*pgproto3.NoticeResponse); !isNotice || notice.Code != "25P01" { // Only PostgreSQL warns of a missing BEGIN.
 			replies = append(replies, fmt.Sprintf("%T%v", reply, reply))
 		}
 		if _, isReady := reply.(*pgproto3.ReadyForQuery); isReady {
@@ -116,6 +116,11 @@ func TestMessagesEqualPostgres(t *testing.T) {
 		query("COPY " + copied + " TO STDOUT (DELIMITER '|', HEADER)"), query(`COPY (SELECT '\.') TO STDOUT CSV`), query("COPY (SELECT 1 / i FROM generate_series(-1, 0) i) TO STDOUT"),
 		query("COPY (SELECT 1, NULL) TO STDOUT CSV HEADER; COPY (SELECT 1, NULL ORDER BY 1) TO STDOUT; COPY (SELECT 1, NULL) TO STDOUT"),
 		query("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL"),
+
+		query("BEGIN; SAVEPOINT a; DECLARE c CURSOR FOR SELECT generate_series(1, 9); RELEASE a; SAVEPOINT b; FETCH c; ROLLBACK TO b; FETCH c; SELECT missing"),
+		query("ROLLBACK TO b; FETCH c; SAVEPOINT d; DECLARE h CURSOR WITH HOLD FOR SELECT 1; RELEASE d; ROLLBACK TO b; FETCH h"),
+		query("ROLLBACK TO b; SAVEPOINT d; CLOSE c; ROLLBACK TO d; FETCH c"), query("ROLLBACK"),
+		query("DECLARE h CURSOR WITH HOLD FOR SELECT 1; SELECT missing"), query("FETCH h"),
 
 		query("SET statement_timeout = 20"), query("SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b"),
 	} {
@@ -218,4 +223,19 @@ func TestQueryStreamsAndEndsWithItsCaller(t *testing.T) {
 		connection.Conn().Close()
 		require.Eventually(t, func() bool { return len(server.listSessions()) == 0 }, time.Minute, 10*time.Millisecond)
 	}
+}
+
+func TestHeldCursorKeepsTheTimeAndZoneOfItsDeclaration(t *testing.T) {
+	runWithFixture(t, Config{}, func(t *testing.T, f *fixture) {
+		connection := f.openConnection(nil)
+		declarationTime := runQuery(connection, "DECLARE h CURSOR WITH HOLD FOR SELECT now() FROM generate_series(1, 2); SELECT now()")
+		time.Sleep(time.Second)
+		assert.Equal(t, declarationTime+";"+declarationTime, runQuery(connection, "FETCH ALL h"))
+		require.Empty(t, runQuery(connection, "DECLARE empty CURSOR WITH HOLD FOR SELECT 1 WHERE false; FETCH empty"))
+
+		require.Empty(t, runQuery(connection, "BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'; DECLARE z CURSOR WITH HOLD FOR SELECT extract(hour FROM to_timestamp(0)); COMMIT"))
+		assert.Equal(t, "0A000", runQuery(connection, "FETCH z"))
+		assert.Equal(t, "9", runQuery(connection, "SET TIME ZONE 'Asia/Tokyo'; FETCH z"))
+		assert.Equal(t, "34000", runQuery(connection, "BEGIN; DECLARE y CURSOR WITH HOLD FOR SELECT current_date; SET LOCAL TIME ZONE 'UTC'; COMMIT; FETCH y"))
+	})
 }

@@ -289,6 +289,9 @@ func (c *connection) runPortal(p *portal, suspend func(struct{}) bool) {
 	c.executionCount.Add(1)
 	defer c.executionCount.Add(-1)
 	p.tag, p.err = p.statement.Execute(p.conversion.Context, p.parameters, func(row []value.Value) error {
+		if p.isHeld && p.rowCount == 0 && !suspend(struct{}{}) { // DECLARE has run it up to here.
+			return sql.ErrStopped
+		}
 		c.sendRow(p, row)
 		p.rowCount, p.remainingRowCount = p.rowCount+1, p.remainingRowCount-1
 		if len(c.output) >= flushBytes {
@@ -361,10 +364,10 @@ func (c *connection) closePortal(name string) {
 	}
 }
 
-// endScope is sql.SessionOptions.EndScope.
+// endScope is sql.SessionOptions.EndScope. PostgreSQL computes a held cursor in the time zone of its commit, so one that began in another is closed.
 func (c *connection) endScope(firstScopeID int64, isCommitted bool) {
 	for name, p := range c.portals {
-		if p.scopeID >= firstScopeID && (!p.isHeld || !isCommitted) {
+		if p.scopeID >= firstScopeID && (!p.isHeld || !isCommitted || p.conversion.Location != c.session.NewContext(c.ctx).Location) {
 			c.closePortal(name)
 		}
 	}
