@@ -85,7 +85,7 @@ With the client's windows, the loop's complete runs were better than the run of 
 
 Google's clients queue without limit, retry `Unavailable`, and gRPC's timeout counts from the gateway's read. A stream limit would only move that queue. So a lasting overload refuses reads at their headers, with `ResourceExhausted` (dfcf4b62). There are two signals:
 
-- A connection that is read without a pause sends a ping, whose acknowledgment waits behind the requests. Reads are shed once that has taken a quarter of their timeout.
+- A connection that is read without a pause sends a ping, whose acknowledgment waits behind the requests. Reads are shed once that has taken half of their timeout; the table below was measured with [a quarter](bug-B982-burst-of-reads-is-shed.md).
 - With many connections or slow servers, calls accumulate instead. Once 9,000 stay in progress while 20,000 succeed, reads are shed from 1,000 calls for a second. A stall completes no calls, so its callers still get `Unavailable`. A fixed limit of 1,000 failed a closed loop of 4,096 callers.
 
 Google's Go client costs more than the gateway, so `gateway_frames` sends frames itself. The rows with `grpc.Server` are from a saturated machine, and the others are single runs on an idle one, with [the removed transport](gateway-speed.md#calls-that-run-to-completion).
@@ -114,6 +114,8 @@ A reader who had written none of this found five cases that 0.5.0 served. Each h
 | Held calls that met a full send queue | They failed at once, as if shed | They are retried, as other calls are |
 
 A crash or a silent server, while calls wait for windows, failed none of them and applied each write once.
+
+A later review covered the turns of batches and uploads, the average rate of slow transfers and the gateway's shedding, and found [B982](bug-B982-burst-of-reads-is-shed.md). Fifteen pauses of a gateway, of 0.3 to 3 s and at most 35% of the timeout, failed none of 230,000 gets, with and without TLS. By its source, Google's Node client does retry `ResourceExhausted`. By reading only: a batch that is refused for its first turn has sent nothing, and a later refusal keeps each entry's outcome. Late rows of an upload wait without a timeout, but behind uploads that are asked to commit after 5 s and end after 30 s without a step. `StartMutate` skips the table check of a shared request id, but only the gateway makes such ids, and it does not call that method.
 
 ## Where a get waits beside batches
 

@@ -24,7 +24,7 @@ const (
 	// does, reads are shed for sheddingDuration, from maxSheddingCallCount calls.
 	fullCallCount, minTurnoverCount        = maxCallCount * 9 / 10, 2 * maxCallCount
 	maxSheddingCallCount, sheddingDuration = 1000, time.Second
-	// They are also shed after a quarter of their timeout in the socket, and once that has happened, after maxSheddingDelay.
+	// They are also shed after half of their timeout in the socket, and once that has happened, after maxSheddingDelay.
 	maxSheddingDelay = 250 * time.Millisecond
 	// overloadMemory is how long a full gateway or a late read counts as evidence of overload.
 	overloadMemory = 2 * time.Second
@@ -65,7 +65,7 @@ func (s *Server) checkOverload(ctx context.Context, fullMethodName string) error
 }
 
 func (r *readShedder) shouldShed(readDelay, timeout time.Duration) bool {
-	callCount, isLate := r.callCount.Load(), readDelay > timeout/4
+	callCount, isLate := r.callCount.Load(), readDelay > timeout/2
 	if callCount < maxSheddingCallCount && !isLate && readDelay <= maxSheddingDelay {
 		return false
 	}

@@ -35,14 +35,14 @@ func TestOnlyALastingOverloadShedsReads(t *testing.T) {
 	})
 }
 
-func TestReadIsShedAfterAQuarterOfItsTimeoutInTheSocket(t *testing.T) {
+func TestReadIsShedAfterHalfOfItsTimeoutInTheSocket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shedder := readShedder{startTime: time.Now()}
-		require.False(t, shedder.shouldShed(time.Second, 4*time.Second))
-		require.True(t, shedder.shouldShed(time.Second+1, 4*time.Second))
-		require.True(t, shedder.shouldShed(maxSheddingDelay+1, 4*time.Second))
-		require.False(t, shedder.shouldShed(maxSheddingDelay, 4*time.Second))
+		require.False(t, shedder.shouldShed(time.Second, 2*time.Second))
+		require.True(t, shedder.shouldShed(time.Second+1, 2*time.Second))
+		require.True(t, shedder.shouldShed(maxSheddingDelay+1, 2*time.Second))
+		require.False(t, shedder.shouldShed(maxSheddingDelay, 2*time.Second))
 		time.Sleep(overloadMemory)
-		require.False(t, shedder.shouldShed(time.Second, 4*time.Second))
+		require.False(t, shedder.shouldShed(time.Second, 2*time.Second))
 	})
 }
