@@ -24,7 +24,7 @@ Each tool's output must equal its output on PostgreSQL. Only the statistics of J
 
 ## Memory
 
-A gateway with the port divides the 3/4 of its budget that is for requests equally between Bigtable and SQL. The alternative, reservations in Bigtable's size classes, was not built: a sort or a cursor holds its memory for minutes, and would make every Bigtable call of that size wait and fail.
+SQL may borrow half of the 3/4 of a gateway's budget that is for requests, and Bigtable's size classes shrink in proportion. Fixed halves (6a5326f5) caused [B981](bug-B981-idle-sql-port-halves-bigtable-memory.md). The alternative, reservations in Bigtable's size classes, was not built: a sort or a cursor holds its memory for minutes, and would make every Bigtable call of that size wait and fail.
 
 SQL's half covers rows, pages, messages and prepared statements. A client may hold three times what remains free, and the same rule applies to connections. Fixed equal shares would need the number of clients, and would waste memory in the usual case of one.
 

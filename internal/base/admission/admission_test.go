@@ -92,3 +92,17 @@ func TestRunRepeatsARefusedAttemptAndStopsWithItsCaller(t *testing.T) {
 		require.Zero(t, pool.GetCounters().ReservedBytes)
 	})
 }
+
+func TestLoanShrinksTheClassesUntilItIsReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(2 * classCount * classBytes)
+		budget.LendBytes(budget.CapacityBytes / 2)
+		reserveBytes(t, &budget.Work, 100*classBytes)
+		reserveBytes(t, &budget.Work, classBytes/4)
+		reserveBytes(t, &budget.Work, classBytes/4)
+		time.AfterFunc(time.Second, func() { budget.LendBytes(-budget.CapacityBytes / 2) })
+		waiter, start := budget.Work.NewReservation(), time.Now()
+		require.NoError(t, waiter.Acquire(t.Context(), classBytes/2, time.Minute))
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}

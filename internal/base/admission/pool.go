@@ -19,6 +19,8 @@ const (
 	// bytesPerConnection of a budget permit one connection.
 	bytesPerConnection = 8 << 10
 	minConnectionCount = 8 << 10
+	// A budget is lent in multiples of its capacity divided by loanStepCount.
+	loanStepCount = 64
 )
 
 // A Reserve is memory beside the size classes of a Pool, for reservations that those would starve.
@@ -83,6 +85,19 @@ func (p *Process) NewBudget(capacityBytes int64) *Budget {
 		*pool.getReserve(CompleteUploadReserve) = sizeClass{process: p, capacityBytes: classBytes}
 	}
 	return b
+}
+
+// LendBytes shrinks all size classes and reserves of the process by the fraction byteCount / CapacityBytes, for memory that
+// is held outside them. A negative byteCount reverses that. As a reservation, such memory could starve a size class.
+func (b *Budget) LendBytes(byteCount int64) {
+	totalBytes, stepBytes := b.lentBytes.Add(byteCount), b.CapacityBytes/loanStepCount
+	stepCount := totalBytes/stepBytes - (totalBytes-byteCount)/stepBytes
+	if b.lentStepCount.Add(stepCount); stepCount < 0 {
+		for index := range b.Work.classes {
+			b.Requests.classes[index].addBytes(0)
+			b.Work.classes[index].addBytes(0)
+		}
+	}
 }
 
 // Pool grants reservations. It is safe for concurrent use.
@@ -154,7 +169,7 @@ func (c *sizeClass) countWaitersLocked() int {
 // hasRoom reports whether a reservation of heldBytes may have byteCount instead.
 func (c *sizeClass) hasRoom(heldBytes, byteCount int) bool {
 	otherBytes := c.reservedBytes - heldBytes
-	return otherBytes == 0 || otherBytes+byteCount <= c.capacityBytes
+	return otherBytes == 0 || otherBytes+byteCount <= c.capacityBytes-c.capacityBytes*int(c.process.lentStepCount.Load())/loanStepCount
 }
 
 func (c *sizeClass) addBytesLocked(byteCount int) {

@@ -28,6 +28,8 @@ type Process struct {
 	connectionBytes atomic.Int64
 	overdrawnBytes  atomic.Int64
 	onOverdraft     atomic.Pointer[func()]
+	// lentBytes and lentStepCount are the sum of Budget.LendBytes.
+	lentBytes, lentStepCount atomic.Int64
 }
 
 // CheckSize returns ErrTooLarge if subject, a request or a row with at least byteCount
@@ -43,6 +45,9 @@ func (p *Process) CheckSize(subject string, byteCount int) error {
 
 // GetOverdrawnBytes returns what reservations hold above the capacities of their classes.
 func (p *Process) GetOverdrawnBytes() int64 { return p.overdrawnBytes.Load() }
+
+// GetLentBytes returns the sum of Budget.LendBytes.
+func (p *Process) GetLentBytes() int64 { return p.lentBytes.Load() }
 
 // WatchOverdrafts has notify called whenever GetOverdrawnBytes has grown. notify must not block.
 func (p *Process) WatchOverdrafts(notify func()) { p.onOverdraft.Store(&notify) }

@@ -135,6 +135,14 @@ func TestCellsOfWideRowAreReservedBeforeDecoding(t *testing.T) {
 		require.Len(t, f.readValues(t, ""), cellCount)
 		require.Equal(t, make([]error, 4), runCalls())
 
+		f.adapter.budget.CapacityBytes = cellCount * copyCount * cellOverheadBytes
+		f.adapter.budget.LendBytes(1)
+		for _, err := range runCalls() {
+			requireStatus(t, codes.Unavailable, "SQL queries hold", err)
+		}
+		f.adapter.budget.LendBytes(-1)
+		require.Equal(t, make([]error, 4), runCalls())
+
 		f.adapter.budget.CapacityBytes = cellCount * cellOverheadBytes
 		for _, err := range runCalls() {
 			requireStatus(t, codes.FailedPrecondition, "100000 cells of one row", err)

@@ -69,6 +69,9 @@ func admitDecodedRows(table *client.Table, budget *admission.Budget, reserveByte
 				"the read selects %d cells of one row, but the memory budget permits %d; select fewer columns or versions, or raise --memory-mib",
 				cellCount, maxCellCount)
 		}
+		if lentBytes := budget.GetLentBytes(); int64(cellCount)*copyCount*cellOverheadBytes > budget.CapacityBytes-lentBytes {
+			return status.Errorf(codes.Unavailable, "the read selects %d cells of one row, and needs some of the %d bytes that SQL queries hold", cellCount, lentBytes)
+		}
 		if err := budget.CheckSize("the selected part of a row", encodedBytes); err != nil {
 			return err
 		}

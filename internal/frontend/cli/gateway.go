@@ -118,10 +118,10 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	}
 	logger := slog.New(slog.NewJSONHandler(&logOutput{output: os.Stderr}, nil))
 	followCertificate(dialCredentials, logger)
-	bigtableBudget, sqlBytes := budget.divideGatewayBudget(postgresListener != nil)
+	callBudget := budget.newGatewayBudget()
 	gateway, err := bigtable.Start(listener, bigtable.Config{
 		StateDirectory: f.stateDirectory, StateLifetime: stateLifetime, ExclusiveAddresses: f.exclusiveAddresses,
-		Client: config, TLS: credentials.NewListenConfig(), Budget: bigtableBudget, Logger: logger,
+		Client: config, TLS: credentials.NewListenConfig(), Budget: callBudget, Logger: logger,
 	})
 	if err != nil {
 		return err
@@ -129,7 +129,8 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	defer gateway.Close()
 	if postgresListener != nil {
 		defer postgres.Start(postgresListener, postgres.Config{
-			GetClient: gateway.GetCallerClient, TLS: credentials.NewListenConfig(), MemoryBytes: sqlBytes, Logger: logger,
+			GetClient: gateway.GetCallerClient, TLS: credentials.NewListenConfig(), Logger: logger,
+			MemoryBytes: callBudget.CapacityBytes / 2, BorrowMemory: callBudget.LendBytes,
 		}).Close()
 		logger.Info("serving SQL", "address", postgresListener.Addr().String())
 	}

@@ -35,14 +35,10 @@ func (b memoryBudget) newServerBudget() *admission.Budget {
 	return process.NewBudget(int64(min(b/4, baseMemoryBytes+b/8)))
 }
 
-// divideGatewayBudget returns the shares of a gateway's Bigtable calls and of its SQL port, if it has one.
-// The shares are fixed, because a query that holds memory for minutes would starve the calls of its size class.
-func (b memoryBudget) divideGatewayBudget(servesSQL bool) (_ *admission.Budget, sqlBytes int64) {
-	process, totalBytes := &admission.Process{MemoryBytes: int64(b)}, int64(b-baseMemoryBytes)*3/4
-	if servesSQL {
-		sqlBytes = totalBytes / 2
-	}
-	return process.NewBudget(totalBytes - sqlBytes), sqlBytes
+// newGatewayBudget returns the share of a gateway's calls. Its SQL port may borrow half of that.
+func (b memoryBudget) newGatewayBudget() *admission.Budget {
+	process := &admission.Process{MemoryBytes: int64(b)}
+	return process.NewBudget(int64(b-baseMemoryBytes) * 3 / 4)
 }
 
 // applyMemoryBudget chooses the budget and limits the Go heap to it.

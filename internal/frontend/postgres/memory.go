@@ -25,6 +25,9 @@ type clientShare struct {
 // chargeMemory adds byteCount, which may be negative. It reports whether the connection and its
 // client would be within their limits with factor times their memory. Any goroutine may call it.
 func (c *connection) chargeMemory(byteCount, factor int64) (hasRoom bool) {
+	if c.server.config.BorrowMemory != nil {
+		c.server.config.BorrowMemory(byteCount)
+	}
 	limitBytes := c.server.config.MemoryBytes
 	ownBytes, clientBytes, totalBytes := c.reservedBytes.Add(byteCount), c.share.reservedBytes.Add(byteCount), c.server.reservedBytes.Add(byteCount)
 	return factor*ownBytes <= limitBytes*5/8 && factor*clientBytes <= shareFactor*(limitBytes-totalBytes)

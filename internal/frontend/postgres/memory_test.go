@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +70,11 @@ func TestTimeoutAppliesToEachFetch(t *testing.T) {
 		require.Equal(t, "1", runQuery(connection, "SET statement_timeout = '1s'; BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 1000); FETCH c"))
 		time.Sleep(time.Minute)
 		require.True(t, strings.HasSuffix(runQuery(connection, "FETCH ALL c"), ";1000"))
+		_, err := connection.Exec(t.Context(), "DECLARE slow CURSOR FOR SELECT * FROM readings; SET statement_timeout = 1").ReadAll()
+		require.NoError(t, err)
+		f.KillServer(f.FindOwner("readings", nil))
+		_, err = connection.Exec(t.Context(), "FETCH slow").ReadAll()
+		require.ErrorContains(t, err, "statement timeout (SQLSTATE 57014)")
 	})
 }
 
@@ -93,13 +99,15 @@ func createNotes(t *testing.T, f *fixture, regionCount, regionRowCount, noteByte
 
 func TestPagesOfAScanCountAndStopAtTheLimit(t *testing.T) {
 	const regionBytes, memoryBytes = 1 << 20, 24 << 20
-	runWithFixture(t, Config{MemoryBytes: memoryBytes}, func(t *testing.T, f *fixture) {
+	var borrowedBytes atomic.Int64
+	runWithFixture(t, Config{MemoryBytes: memoryBytes, BorrowMemory: func(byteCount int64) { borrowedBytes.Add(byteCount) }}, func(t *testing.T, f *fixture) {
 		expectedRows, connection := createNotes(t, f, 24, 1, regionBytes), f.openConnection(nil)
 		for range 2 { // The second scan knows all regions.
 			firstRow := runQuery(connection, "BEGIN; DECLARE c CURSOR FOR SELECT id, length(note) FROM notes; FETCH c")
 			time.Sleep(time.Second)
 			require.Greater(t, f.server.reservedBytes.Load(), int64(suspendedPortalBytes+regionBytes))
 			require.Less(t, f.server.reservedBytes.Load(), int64(memoryBytes/2))
+			require.Equal(t, f.server.reservedBytes.Load(), borrowedBytes.Load())
 			require.Equal(t, strings.Join(expectedRows, ";"), firstRow+";"+runQuery(connection, "FETCH ALL c"))
 			require.Empty(t, runQuery(connection, "COMMIT"))
 			require.Zero(t, f.server.reservedBytes.Load())

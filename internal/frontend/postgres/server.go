@@ -52,7 +52,9 @@ type Config struct {
 	// TLS secures the port. Nil selects plaintext.
 	TLS *tls.Config
 	// MemoryBytes is for rows, pages, messages and prepared statements together.
-	MemoryBytes     int64
+	MemoryBytes int64
+	// BorrowMemory, unless nil, gets each change of the used part of MemoryBytes.
+	BorrowMemory    func(byteCount int64)
 	MaxSessionCount int
 	Logger          *slog.Logger
 }
