@@ -41,3 +41,19 @@ Four times the servers carry 3.2 times the rate, which is 79% of linear. The CPU
 ## Doubling
 
 Eight servers held 400 million rows and 132,000 operations a second, and eight more started at once. After 70 s every server had 65 to 68 regions. The longest get of that time took 141 ms, against 258 in the 30 s before, and the get p99 fell from about 30 ms to 12. Reads and echoes had the same p99, 19.6 and 19.5 ms. The cold start of the clients had evicted one server.
+
+## The whole target on paper
+
+For one of 60 servers with 16 cores, 64 GB and 3.84 TB. No part was run at the whole size.
+
+| Demand | Cost | Need | Measured |
+| --- | --- | --- | --- |
+| 55,000 operations a second; 66,000 with a rack of six down | [54 µs each](main-job-towards-0.6.0.md) | 3.0 cores; 3.6 | At 55,000, on four servers with 75 million rows each |
+| A day's upload in an hour, 13,300 rows a second | [17 µs a row](time-windows.md#uploads) | 0.2 cores | At ten times that rate |
+| 200 dashboard users and billing | [2.6 cores in all](sql-speed.md#beside-the-main-job) for 40 charts and 4.5 million billed rows a second | Under 0.1 cores | On six servers, with cached rows |
+| Settlement of a day in 30 minutes, 27,000 rows a second | [At most 230 ns a row](targets-of-sorted-file-4.md) | Under 0.1 cores | In the engine, without disk reads |
+| 400 billion rows; 1.14 trillion on 120 servers | 11.6 bytes a row, three copies | 232 GB; 330 GB | At 8.3 bytes for imported rows, on 16.6 GB a server |
+| Their indexes | At most 0.15 bytes a row | 1.0 GB; 1.4 GB | With 1.5 billion rows a server |
+| 55,000 requests a second from separate clients | A packet each way | 110,000 packets a second | **No:** 56% of it |
+
+So a server needs about a quarter of its cores, a tenth of its disk and a few percent of its memory for indexes. Three things are not shown: the packets, the reads that miss the cache when a server has 90 times the slice's rows, and any total above 500,000 operations a second.

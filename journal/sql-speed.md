@@ -133,3 +133,5 @@ The two runs without a change met a host that withheld 6 to 9 cores, and had 10.
 That plain yield starves a page on a CPU that is really shared. Beside one busy loop, `BenchmarkSelect/plain/bill` took 73 to 87 ms instead of 8.4 to 9.5, because each yield gave away a time slice. `processors.Pacer` therefore runs for as long as its last yield took, which gave 15 to 17 ms. It differs from the variant only after a yield of over 150 µs, and has not run on an idle machine.
 
 A feeder's 500 meters are in about 370 of the 800 regions, and each region takes a request: about 110 µs on the server and 55 in the gateway (busy). One request for all regions of a server would save about 40% of that, and was not built.
+
+**The yield with its backoff meets the target** (idle, fbcaef70, three alternating runs of 20 s). The read p99 was 0.98, 0.85 and 0.83 ms without SQL, and 1.47, 1.16 and 1.25 with it. Slow reads were 4, 0 and 0, against 56, 0 and 50. A bill's median was 758 to 807 ms.

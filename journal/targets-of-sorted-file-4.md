@@ -4,7 +4,18 @@ The sizes, the writes, seven years and the uploads meet their targets. Three tar
 
 ## Method
 
-Sizes are exact. Times are the engine's CPU time on one core of a busy Intel machine, from `BenchmarkReadings` in `merge` and `BenchmarkFile` in `sstable`. Each is the lowest of 180 short runs in three rounds, or of at least 36 for the inputs without a target. **The slowest runs took 1.7 to 3.5 times as long,** and no idle machine has timed this code. Uncached files are in memory, so their figures omit the system call.
+Sizes are exact. Times are the engine's CPU time on one core of a busy Intel machine, from `BenchmarkReadings` in `merge` and `BenchmarkFile` in `sstable`. Each is the lowest of 180 short runs in three rounds, or of at least 36 for the inputs without a target. **The slowest runs took 1.7 to 3.5 times as long.** Uncached files are in memory, so their figures omit the system call.
+
+An idle AMD EPYC machine gave these times, in ns a row, in three alternating runs of 200 ms. They are means, so they exceed the lowest times below, and the aggregate of decimal text **misses** its target there.
+
+| | ab3b0656 | fbcaef70 |
+| --- | --- | --- |
+| Aggregate with 1% corrected: integers | 13.8–19.6 | 12.1–14.4 |
+| Decimal text | 9.5–10.4 | 9.0–10.1 |
+| Remote scan with 1% corrected: integers | 39–49 | 29–30 |
+| Decimal text | 13.6–15.0 | 7.6–9.0 |
+| Aggregate of uncached integers (`first_aggregate`); `aggregate` | None; 34–38 | 15.8–17.7; 26–29 |
+| Unflushed: aggregate; remote scan | 193–239; 178–242 | 174–224; 168–170 |
 
 ## Targets
 
