@@ -36,7 +36,7 @@ type tailRecovery struct {
 
 	// endLimit is the end of the stored undecided tail, if there is one. Regions without
 	// a record below it accept writes already, so the log must not grow past it.
-	// discardRefusedRecords lowers it.
+	// discardRecordsBeyond lowers it.
 	endLimit   uint64
 	corruptIDs []uint64
 	results    <-chan inspection
@@ -54,6 +54,8 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 		if err := r.waitUntilDecided(); err != nil {
 			return nil, err
 		}
+		// A fenced server that has answered may be cut off or stalled before its copy is read.
+		r.discardRecordsBeyond(slices.DeleteFunc(r.listKnownServers(), func(serverID uint64) bool { return !r.isLivePeer(serverID) }))
 		replicated, tail := r.divideTail()
 		if tail.GetSize() == 0 {
 			return r.buildState(replicated, tail, nil), nil
@@ -86,8 +88,7 @@ func (r *tailRecovery) listFailedDisks() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.failures)), func(serverID uint64) bool { return !logstore.IsDiskFailure(r.failures[serverID]) })
 }
 
-// discardRefusedRecords lowers endLimit to the end of the copies on the failed disks, and reports
-// whether it did. That needs an authoritative one in each open segment, so no later record was acknowledged.
+// discardRefusedRecords is discardRecordsBeyond the copies on the failed disks, which then need no further copy.
 func (r *tailRecovery) discardRefusedRecords() bool {
 	failedIDs := r.listFailedDisks()
 	for _, serverID := range failedIDs {
@@ -95,21 +96,30 @@ func (r *tailRecovery) discardRefusedRecords() bool {
 			r.addAnswer(<-r.results)
 		}
 	}
+	if !r.discardRecordsBeyond(failedIDs) {
+		return false
+	}
+	for _, serverID := range failedIDs {
+		delete(r.failures, serverID)
+	}
+	return true
+}
+
+// discardRecordsBeyond lowers endLimit to the end of the copies on serverIDs, and reports whether
+// it did. That needs an authoritative one in each open segment, so no later record was acknowledged.
+func (r *tailRecovery) discardRecordsBeyond(serverIDs []uint64) bool {
 	for _, segment := range r.state.OpenSegments {
 		if !slices.ContainsFunc(segment.Replicas, func(member *pb.SegmentReplica) bool {
-			return slices.Contains(failedIDs, member.ServerId) && r.isAuthoritative(member)
+			return slices.Contains(serverIDs, member.ServerId) && r.isAuthoritative(member)
 		}) {
 			return false
 		}
 	}
-	end := r.uniteSyncedRanges(failedIDs).FindGap(r.findReplicatedPosition())
+	end := r.uniteSyncedRanges(serverIDs).FindGap(r.findReplicatedPosition())
 	if end >= r.findEnd() {
 		return false
 	}
 	r.endLimit = end
-	for _, serverID := range failedIDs {
-		delete(r.failures, serverID)
-	}
 	return true
 }
 

@@ -215,3 +215,25 @@ func TestRecoveryDuringFenceYieldsToALateCommitOfTheWriter(t *testing.T) {
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }
+
+func TestRecoveryDoesNotWaitForRecordsThatOnlyTheFencedWriterHolds(t *testing.T) {
+	runCluster(t, 8, 1, func(c *testCluster) {
+		writer := c.nodes[0]
+		log := c.startLog(writer)
+		log.writeRecords(10, 100)
+		// The partition reaches the peers first, and the coordinator after the writer has answered its seal.
+		for _, peer := range c.nodes[1:] {
+			c.fabric.Block(writer.name, peer.name)
+			c.fabric.SetLinkDelay(peer.name, "coordinator", 5*time.Millisecond, 5*time.Millisecond)
+		}
+		require.NoError(c, log.appendRecord(100))
+		time.Sleep(10 * time.Millisecond)
+		c.fenceNode(writer)
+		time.AfterFunc(4*time.Millisecond, func() { c.fabric.Isolate(writer.name) })
+		startTime := time.Now()
+		require.NoError(c, log.recoverLog())
+		require.Less(c, time.Since(startTime), 100*time.Millisecond)
+		require.Len(c, log.requireRecovery(), 10)
+		require.Equal(c, 3, log.countCopies())
+	})
+}
