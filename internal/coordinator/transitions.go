@@ -27,6 +27,8 @@ type transition struct {
 	startTime   time.Time
 	// targetID is the receiving server of a move, and otherwise zero.
 	targetID uint64
+	// The owner cancels a replica move for any other transition, and the copies of any move for a handover.
+	isReplicaMove, isHandover bool
 }
 
 // transitionRunner has owners move, split and merge regions, for the balancer and for operators.
@@ -48,10 +50,11 @@ func newTarget(route *pb.Route) *pb.RegionTarget {
 func (r *transitionRunner) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) error {
 	started.startTime = time.Now()
 	for _, route := range routes {
-		if other, isBusy := r.inProgress.SetIfAbsent(route.RegionId, started); isBusy {
+		if other, isBusy := r.inProgress.SetIfAbsent(route.RegionId, started); !isBusy {
+			defer r.inProgress.Delete(route.RegionId)
+		} else if !other.isReplicaMove && !started.isHandover {
 			return rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
 		}
-		defer r.inProgress.Delete(route.RegionId)
 	}
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 	defer cancel()
@@ -79,9 +82,9 @@ func (r *transitionRunner) executeMove(ctx context.Context, route *pb.Route, tar
 		return rpc.Errorf(rpc.CodeUnavailable, "move region %d: %s was evicted after the move was planned", route.RegionId, target.Name)
 	}
 	request.Region, request.TargetServerId = newTarget(route), target.Id
-	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id}, "to "+target.Name
+	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id, isHandover: request.IsHandover}, "to "+target.Name
 	if target.Id == route.ServerId {
-		started, outcome = transition{description: "moving a replica"}, "to other replicas"
+		started, outcome = transition{description: "moving a replica", isReplicaMove: true}, "to other replicas"
 	}
 	return r.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
 		if _, err := callServer(ctx, r.caller, route.Incarnation, noderpc.MoveRegion.Call, request); err != nil {

@@ -76,6 +76,7 @@ func (n *incarnation) handOverToSuccessor(owned *ownedRegion) (*pb.Empty, error)
 // handOverRegion moves a region to another server of its replica set, at a stop or an eviction. It
 // keeps the preferred owner, so that the region returns afterwards.
 func (s *Server) handOverRegion(ctx context.Context, moved *pb.RegionTarget, target *pb.Server) (*pb.Empty, error) {
+	s.cancelMoveCopies([]*pb.RegionTarget{moved}, true)
 	return s.runTransition([]*pb.RegionTarget{moved}, func(regions []*ownedRegion) error {
 		owned := regions[0]
 		replicaIDs := owned.GetManifest().ReplicaServerIds

@@ -31,6 +31,8 @@ type ownedRegion struct {
 	isRetired atomic.Bool
 	// isInTransition excludes a second move, split or merge.
 	isInTransition atomic.Bool
+	// moveCopy is set while a move copies the files.
+	moveCopy atomic.Pointer[moveCopy]
 	// isChangingSchema excludes a second schema change.
 	isChangingSchema atomic.Bool
 	// feed belongs to the owner's standbyFeeder.

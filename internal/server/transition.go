@@ -29,6 +29,15 @@ const (
 	quiesceTimeout = 10 * time.Second
 )
 
+// moveCopy is the first step of a move, which can take minutes. It gives way to a handover.
+type moveCopy struct {
+	// isReplicaMove is set if the owner stays. Such a move gives way to any transition.
+	isReplicaMove bool
+	cancel        context.CancelFunc
+	// ended is closed when the region has left the transition.
+	ended chan struct{}
+}
+
 // moveRegion moves a region: it copies the files and warms the target while
 // it serves, and then hands the region over. A move to this server only copies the files.
 func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) (*pb.Empty, error) {
@@ -42,19 +51,44 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 	if request.IsHandover {
 		return s.handOverRegion(ctx, request.Region, target)
 	}
+	copyCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	step := &moveCopy{isReplicaMove: target.Id == s.serverID, cancel: cancel, ended: make(chan struct{})}
+	defer close(step.ended)
 	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) error {
 		owned := regions[0]
-		// The preferred owner changes only with the route.
-		replicaIDs := placement.SetPreferredOwner(request.ReplicaServerIds, s.serverID)
-		replicaIDs = placement.SetPreferredOwner(replicaIDs, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
-		if !slices.Contains(owned.GetManifest().ReplicaServerIds, target.Id) {
-			_ = owned.RewriteSharedFiles(ctx) // After an error, the move copies those files whole.
+		owned.moveCopy.Store(step)
+		err := owned.copyFilesForMove(copyCtx, target, request.ReplicaServerIds)
+		owned.moveCopy.Store(nil)
+		if copyCtx.Err() != nil && ctx.Err() == nil {
+			return rpc.Errorf(rpc.CodeConflict, "move region %d: canceled for a more urgent transition", owned.route.RegionId)
 		}
-		if err := owned.owner.repairer.Relocate(ctx, owned.Region, replicaIDs); err != nil || target.Id == s.serverID {
+		if err != nil || step.isReplicaMove {
 			return err
 		}
 		return owned.transferOwnership(ctx, target, target.Id)
 	})
+}
+
+// copyFilesForMove gives the region the replica set replicaIDs. Its preferred owner changes only with the route.
+func (o *ownedRegion) copyFilesForMove(ctx context.Context, target *pb.Server, replicaIDs []uint64) error {
+	replicaIDs = placement.SetPreferredOwner(replicaIDs, o.owner.server.serverID)
+	replicaIDs = placement.SetPreferredOwner(replicaIDs, placement.GetPreferredOwner(o.GetManifest().ReplicaServerIds))
+	if !slices.Contains(o.GetManifest().ReplicaServerIds, target.Id) {
+		_ = o.RewriteSharedFiles(ctx) // After an error, the move copies those files whole.
+	}
+	return o.owner.repairer.Relocate(ctx, o.Region, replicaIDs)
+}
+
+// cancelMoveCopies ends the moves of targets that give way to a transition, and waits for them.
+func (s *Server) cancelMoveCopies(targets []*pb.RegionTarget, isHandover bool) {
+	regions, _ := s.current.Load().getRegions(targets) // The transition reports the error.
+	for _, owned := range regions {
+		if step := owned.moveCopy.Load(); step != nil && (isHandover || step.isReplicaMove) {
+			step.cancel()
+			<-step.ended
+		}
+	}
 }
 
 // transferOwnership gives a region in transition to target, which holds its files.
@@ -192,6 +226,7 @@ func deriveRoute(parent *pb.Route, regionID uint64, cause pb.RouteCause) *pb.Rou
 
 // runTransition runs transition while the regions are in no other one.
 func (s *Server) runTransition(targets []*pb.RegionTarget, transition func([]*ownedRegion) error) (*pb.Empty, error) {
+	s.cancelMoveCopies(targets, false)
 	regions, err := s.current.Load().getRegions(targets)
 	if err != nil {
 		return nil, err
