@@ -88,7 +88,9 @@ type balanceStep struct {
 	// serverID counts as executing it, and owns regionIDs afterwards.
 	serverID  uint64
 	regionIDs []uint64
-	execute   func() error
+	// copyingIDs holds the servers that send or receive files.
+	copyingIDs []uint64
+	execute    func() error
 	// startsPass is set if the next pass follows at once.
 	startsPass bool
 }
@@ -96,15 +98,16 @@ type balanceStep struct {
 // registerSteps adds the steps to pendingSteps, and returns them by server.
 func (b *balancer) registerSteps(planner *planning.Planner, plan planning.BalancePlan, pairs []planning.RegionPair) map[uint64][]balanceStep {
 	stepsByServer := map[uint64][]balanceStep{}
-	addStep := func(serverID uint64, execute func() error, startsPass bool, regionIDs ...uint64) {
-		step := balanceStep{serverID, regionIDs, execute, startsPass}
-		stepsByServer[serverID] = append(stepsByServer[serverID], step)
+	addStep := func(step balanceStep, regionIDs ...uint64) {
+		step.regionIDs = regionIDs
+		stepsByServer[step.serverID] = append(stepsByServer[step.serverID], step)
 		for _, regionID := range regionIDs {
 			b.pendingSteps.Set(regionID, step)
 		}
 	}
 	for _, split := range plan.Splits {
-		addStep(split.Region.OwnerID, func() error { return b.executePlannedSplit(split) }, split.ByLoad, split.Region.Route.RegionId)
+		execute := func() error { return b.executePlannedSplit(split) }
+		addStep(balanceStep{serverID: split.Region.OwnerID, execute: execute, startsPass: split.ByLoad}, split.Region.Route.RegionId)
 	}
 	slotsBySource := map[uint64]chan struct{}{}
 	for _, move := range plan.Moves {
@@ -112,16 +115,16 @@ func (b *balancer) registerSteps(planner *planning.Planner, plan planning.Balanc
 			slotsBySource[move.Region.OwnerID] = make(chan struct{}, maxOutgoingMoveCount)
 		}
 		slots := slotsBySource[move.Region.OwnerID]
-		addStep(move.Target.Id, func() error {
+		addStep(balanceStep{serverID: move.Target.Id, copyingIDs: move.ListCopyingServers(), execute: func() error {
 			slots <- struct{}{}
 			defer func() { <-slots }()
 			return b.transitions.moveToReplicaSet(b.termCtx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
-		}, false, move.Region.Route.RegionId)
+		}}, move.Region.Route.RegionId)
 	}
 	for _, pair := range pairs {
-		addStep(pair.Neighbor.OwnerID, func() error {
+		addStep(balanceStep{serverID: pair.Neighbor.OwnerID, execute: func() error {
 			return b.transitions.coalesceRegions(b.termCtx, planner, pair.Emptied.Region, pair.Neighbor.Route, "it is empty and will be merged")
-		}, false, pair.Emptied.Route.RegionId, pair.Neighbor.Route.RegionId)
+		}}, pair.Emptied.Route.RegionId, pair.Neighbor.Route.RegionId)
 	}
 	return stepsByServer
 }

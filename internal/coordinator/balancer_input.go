@@ -28,6 +28,7 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) planning.Balan
 	// A step that ends meanwhile still counts as pending, with the same target.
 	pendingSteps, homeIDs := b.pendingSteps.Clone(), queryCluster(b.tracker, clusterView.findHomesOfDisplacedRegions)
 	for _, step := range pendingSteps {
+		planner.AddCopies(step.copyingIDs)
 		if executor := planner.Candidates[step.serverID]; executor != nil {
 			executor.PendingStepCount++
 		}

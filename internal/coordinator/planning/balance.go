@@ -15,6 +15,8 @@ const (
 	maxCountMovesPerServer  = 40
 	maxUrgentMovesPerServer = 256
 	maxMoveBytes            = 1 << 30
+	// A move for the disks or the successors involves no server that copies maxCopyCount regions already.
+	maxCopyCount = 2
 )
 
 // Region is a region of an eligible server. Its RequestRate is that of the latest interval of about two seconds.
@@ -57,6 +59,15 @@ type Move struct {
 	Target     *Candidate
 	ReplicaIDs []uint64
 	Reason     string
+}
+
+// ListCopyingServers returns the servers that receive the files of the region and, if there are any, its owner.
+func (m Move) ListCopyingServers() []uint64 {
+	serverIDs := slices.DeleteFunc(slices.Clone(m.ReplicaIDs), func(serverID uint64) bool { return slices.Contains(m.Region.Manifest.ReplicaServerIds, serverID) })
+	if len(serverIDs) == 0 {
+		return nil
+	}
+	return append(serverIDs, m.Region.OwnerID)
 }
 
 // BalancePlan is the work of one pass. Each region appears at most once.
@@ -111,6 +122,11 @@ func (s *balanceServer) hasBudget(maxMoveCount int) bool {
 // isAvailable reports whether the server may take part in a further step that can wait.
 func (s *balanceServer) isAvailable(maxMoveCount int) bool {
 	return s.PendingStepCount == 0 && !s.IsConnectingClients && s.hasBudget(maxMoveCount)
+}
+
+// mayCopy reports whether the server may send or receive a further region for the disks or the successors.
+func (s *balanceServer) mayCopy() bool {
+	return s.CopyCount < maxCopyCount && s.isAvailable(maxMovesPerServer)
 }
 
 // balancePass is the state of PlanPass.
@@ -244,6 +260,7 @@ func (b *balancePass) addMove(region *Region, target *balanceServer, replicaIDs 
 			server.Disk.addBytes(-int64(region.SizeBytes))
 		}
 	}
-	b.IsPlanned[region] = true
-	b.Moves = append(b.Moves, Move{region, target.Candidate, replicaIDs, reason})
+	move := Move{region, target.Candidate, replicaIDs, reason}
+	b.planner.AddCopies(move.ListCopyingServers())
+	b.Moves, b.IsPlanned[region] = append(b.Moves, move), true
 }

@@ -13,6 +13,12 @@ import (
 // from twice this much, so that the moves for disks and for region counts cannot alternate.
 const utilizationTolerance = 0.05
 
+// getTargetLimit returns the utilization up to which a disk takes replicas from one at sourceUtilization.
+// Its free fraction must be a third larger, so that disks that are far from full need no copies.
+func getTargetLimit(sourceUtilization float64) float64 {
+	return sourceUtilization - max(utilizationTolerance, (1-sourceUtilization)/3)
+}
+
 // DiskUsage is the space that the files of regions take on a server, and could still take.
 // It omits the other data on the disk, which no move changes.
 type DiskUsage struct{ StoredBytes, FreeBytes uint64 }
@@ -38,6 +44,15 @@ func (p *Planner) AddStoredBytes(manifest *pb.Manifest) {
 			for _, reference := range manifest.ListAllFiles() {
 				holder.Disk.StoredBytes += reference.ReferencedBytes
 			}
+		}
+	}
+}
+
+// AddCopies counts a move that copies files on each of serverIDs.
+func (p *Planner) AddCopies(serverIDs []uint64) {
+	for _, serverID := range serverIDs {
+		if candidate := p.Candidates[serverID]; candidate != nil {
+			candidate.CopyCount++
 		}
 	}
 }
@@ -69,18 +84,20 @@ func (b *balancePass) planDiskMoves() {
 	servers := slices.SortedStableFunc(slices.Values(b.servers), func(left, right *balanceServer) int {
 		return cmp.Compare(right.getUtilization(0), left.getUtilization(0))
 	})
-	emptiest := servers[len(servers)-1]
-	b.minUtilization, b.maxUtilization = emptiest.getUtilization(0), servers[0].getUtilization(0)
+	b.minUtilization, b.maxUtilization = servers[len(servers)-1].getUtilization(0), servers[0].getUtilization(0)
 	for _, source := range servers {
 		// Most failures are common to all regions, such as a rack without another disk.
 		failureCount := 0
 		for _, region := range slices.Concat(source.held, source.owned) {
-			minUtilization := emptiest.getUtilization(0) + utilizationTolerance
+			isTooFull := getTargetLimit(source.getUtilization(0)) > b.minUtilization
 			if region.OwnerID == source.Id {
-				minUtilization = b.meanUtilization + 2*utilizationTolerance
+				isTooFull = isTooFull && source.getUtilization(0) > b.meanUtilization+2*utilizationTolerance
 			}
-			if source.getUtilization(0) <= minUtilization || !source.isAvailable(maxMovesPerServer) || failureCount == maxMovesPerServer {
+			if !isTooFull || !source.isAvailable(maxMovesPerServer) || failureCount == maxMovesPerServer {
 				break
+			}
+			if owner := b.serversByID[region.OwnerID]; owner == nil || !owner.mayCopy() {
+				continue
 			}
 			// An empty region frees nothing, but must not be written to a full disk.
 			if b.isMovable(region) && (region.SizeBytes > 0 || source.HasFullDisk()) && !b.planDiskMove(source, region) {
@@ -100,8 +117,7 @@ func (b *balancePass) planDiskMove(source *balanceServer, region *Region) bool {
 				return serverID == source.Id || b.planner.IsUnreachable(serverID)
 			}
 			target := b.serversByID[serverID]
-			return target == nil || !target.isAvailable(maxMovesPerServer) ||
-				target.getUtilization(region.SizeBytes)+utilizationTolerance > source.getUtilization(0)
+			return target == nil || !target.mayCopy() || target.getUtilization(region.SizeBytes) > getTargetLimit(source.getUtilization(0))
 		},
 	})
 	owner := b.serversByID[ownerID]
@@ -134,12 +150,12 @@ func (b *balancePass) compareNewOwners(region *Region, left, right *balanceServe
 
 // isAmongEmptiest reports whether target can add region without becoming a source of planDiskMoves.
 func (b *balancePass) isAmongEmptiest(target *balanceServer, region *Region) bool {
-	return !target.HasFullDisk() && target.getUtilization(region.SizeBytes) <= b.minUtilization+utilizationTolerance
+	return !target.HasFullDisk() && getTargetLimit(target.getUtilization(region.SizeBytes)) <= b.minUtilization
 }
 
 // mayLoseCopy reports whether source can lose region without becoming a new target of planDiskMoves.
 func (b *balancePass) mayLoseCopy(source *balanceServer, region *Region) bool {
 	remaining := source.Disk
 	remaining.addBytes(-int64(region.SizeBytes))
-	return remaining.getUtilization(0) >= min(b.minUtilization, b.maxUtilization-utilizationTolerance)
+	return remaining.getUtilization(0) >= min(b.minUtilization, getTargetLimit(b.maxUtilization))
 }

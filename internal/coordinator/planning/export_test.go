@@ -6,10 +6,13 @@ const (
 	CountTolerance         = countTolerance
 	UtilizationTolerance   = utilizationTolerance
 	MaxCountMovesPerServer = maxCountMovesPerServer
+	MaxCopyCount           = maxCopyCount
 	MaxMovesPerServer      = maxMovesPerServer
 	SuccessorCheckPeriod   = successorCheckPeriod
 	HotMemory              = hotMemory
 )
+
+func GetTargetLimit(sourceUtilization float64) float64 { return getTargetLimit(sourceUtilization) }
 
 func (p *Planner) SelectSuccessor(regionID uint64, owner *pb.Server, replicaIDs []uint64) uint64 {
 	return p.selectSuccessor(regionID, owner, replicaIDs)

@@ -32,6 +32,8 @@ type Candidate struct {
 	IsConnectingClients bool
 	// PendingStepCount counts the steps of the balancer's earlier passes that it has yet to execute.
 	PendingStepCount int
+	// CopyCount counts the pending and planned moves in which it sends or receives files.
+	CopyCount int
 	// Disk is zero if it is unknown.
 	Disk DiskUsage
 	// IsEligible is false for a server that is draining, demoted or was recently

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -237,9 +238,41 @@ func TestBalancerEvensOutDisksAndThenRests(t *testing.T) {
 		// A disk keeps its own regions up to twice the tolerance above the mean of all racks.
 		meanUtilization := float64(placement.ReplicaCount*regionCount*regionBytes) / float64(totalCapacity)
 		for index, small := range servers[:rackCount] {
-			require.Less(t, getUtilization(small), max(meanUtilization, getUtilization(servers[index+rackCount]))+2*planning.UtilizationTolerance+0.01)
+			limit := min(getUtilization(small)-2*planning.UtilizationTolerance, planning.GetTargetLimit(getUtilization(small)))
+			require.Less(t, limit, max(meanUtilization, getUtilization(servers[index+rackCount]))+0.01)
 		}
 	})
+}
+
+func TestReplicasMoveOnlyForFreeSpaceThatMattersAndFewAtATime(t *testing.T) {
+	const regionBytes, capacityBytes = 40 << 20, 24 << 30
+	testCases := []struct {
+		name                                string
+		utilization, emptiestUtilization    float64
+		pendingCopyCount, expectedMoveCount int
+	}{
+		{name: "disks far from full", utilization: 0.3, emptiestUtilization: 0.1},
+		{name: "a quarter more free space", utilization: 0.68, emptiestUtilization: 0.6},
+		{name: "half more free space", utilization: 0.68, emptiestUtilization: 0.52, expectedMoveCount: planning.MaxCopyCount},
+		{name: "nearly full disks", utilization: 0.88, emptiestUtilization: 0.82, expectedMoveCount: planning.MaxCopyCount},
+		{name: "earlier copies are pending", utilization: 0.88, emptiestUtilization: 0.1, pendingCopyCount: planning.MaxCopyCount},
+	}
+	for _, testCase := range testCases {
+		servers := planningtest.MakeServers(60)
+		regions := planningtest.MakeRegions(servers, 6000)
+		planner := planningtest.MakePlanner(servers, regions)
+		for serverID, server := range planner.Candidates {
+			storedBytes := uint64(testCase.utilization * capacityBytes)
+			if serverID == servers[0].Id {
+				storedBytes, server.CopyCount = uint64(testCase.emptiestUtilization*capacityBytes), testCase.pendingCopyCount
+			}
+			server.Disk = planning.DiskUsage{StoredBytes: storedBytes, FreeBytes: capacityBytes - storedBytes}
+		}
+		moves := slices.DeleteFunc(planPass(&planning.Balancer{}, planner, regions, regionBytes, startTime).Moves, func(move planning.Move) bool {
+			return !strings.Contains(move.Reason, "fuller")
+		})
+		require.Len(t, moves, testCase.expectedMoveCount, testCase.name)
+	}
 }
 
 func TestAddedServersAreFilledWithFewCopiesAndManyPeers(t *testing.T) {

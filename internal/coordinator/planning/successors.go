@@ -113,7 +113,7 @@ func (b *balancePass) planSuccessorMoves() {
 		return
 	}
 	for _, owner := range b.servers {
-		if owner.PendingStepCount > 0 || !b.spreadingServerIDs[owner.Id] && (owner.index+b.passCount)%successorCheckPeriod != 0 {
+		if owner.PendingStepCount > 0 || owner.CopyCount >= maxCopyCount || !b.spreadingServerIDs[owner.Id] && (owner.index+b.passCount)%successorCheckPeriod != 0 {
 			continue
 		}
 		// While a holder is absent, the other one of its regions is their successor.
@@ -170,7 +170,7 @@ func (b *balancePass) planSuccessorMove(owner *balanceServer, crowdedID uint64) 
 // acceptsCopies reports whether replicaIDs are as safe as the replica set of region, and have room for it.
 func (b *balancePass) acceptsCopies(region *Region, replicaIDs []uint64) bool {
 	currentIDs := region.Manifest.ReplicaServerIds
-	// The emptiest disk must stay within utilizationTolerance of the fullest.
+	// The emptiest disk must not become a target for the replicas of the fullest.
 	for _, serverID := range currentIDs {
 		if holder := b.serversByID[serverID]; holder != nil && !slices.Contains(replicaIDs, serverID) && !b.mayLoseCopy(holder, region) {
 			return false
@@ -178,6 +178,6 @@ func (b *balancePass) acceptsCopies(region *Region, replicaIDs []uint64) bool {
 	}
 	return len(replicaIDs) == placement.ReplicaCount && !slices.ContainsFunc(replicaIDs, func(serverID uint64) bool {
 		holder := b.serversByID[serverID]
-		return holder == nil || !slices.Contains(currentIDs, serverID) && (holder.isHot || !holder.isAvailable(maxMovesPerServer) || !b.isAmongEmptiest(holder, region))
+		return holder == nil || !slices.Contains(currentIDs, serverID) && (holder.isHot || !holder.mayCopy() || !b.isAmongEmptiest(holder, region))
 	}) && b.planner.ring.CountRacks(replicaIDs) >= b.planner.ring.CountRacks(currentIDs)
 }

@@ -1,0 +1,89 @@
+package coordinator_test
+
+import (
+	"crypto/rand"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+)
+
+// runWithStalledReplicaMoves runs test while the balancer moves replicas to server-1, which writes no file. Its
+// disk is the only large one. stalled is the region of such a move.
+func runWithStalledReplicaMoves(t *testing.T, test func(f *fixture, stalled *pb.RegionStatus)) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 60, func(t *testing.T, f *fixture) {
+		f.pauseBalancer()
+		var mutations []*client.Mutation
+		for index := range f.keyCount {
+			value := make([]byte, 24<<10)
+			rand.Read(value)
+			mutations = append(mutations, client.NewMutation(formatKey(index)).Set(family, "large", value))
+		}
+		_, err := f.table.MutateBatch(t.Context(), mutations)
+		require.NoError(t, err)
+		require.NoError(t, f.table.Flush(t.Context()))
+		for _, server := range f.getStatus().Servers {
+			usedBytes := int64(server.DiskCapacityBytes - server.DiskFreeBytes)
+			if name := server.Server.Name; name != "server-1" {
+				f.Disks[name].SetCapacity(usedBytes + 20<<20)
+			}
+		}
+		f.Disks["server-1"].SetFault(func(operation memfs.Operation, path string) error {
+			if operation == memfs.OperationWrite && strings.HasSuffix(path, ".upload") {
+				clock.Sleep(t.Context(), 25*time.Second)
+			}
+			return nil
+		})
+		defer f.Disks["server-1"].SetFault(nil)
+		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{}))
+		f.waitUntil("a replica moves", func() bool { return len(f.listReplicaMoves()) > 0 })
+		time.Sleep(time.Second)
+		test(f, f.listReplicaMoves()[0])
+	})
+}
+
+func (f *fixture) listReplicaMoves() []*pb.RegionStatus {
+	return slices.DeleteFunc(f.listRegions(), func(region *pb.RegionStatus) bool { return region.Transition != "moving a replica" })
+}
+
+func TestReplicaMovesDoNotAccumulateOnASlowReceiver(t *testing.T) {
+	runWithStalledReplicaMoves(t, func(f *fixture, _ *pb.RegionStatus) {
+		for range 10 {
+			require.LessOrEqual(f.t, len(f.listReplicaMoves()), 2)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestReplicaMoveGivesWayToAMove(t *testing.T) {
+	runWithStalledReplicaMoves(t, func(f *fixture, stalled *pb.RegionStatus) {
+		holders := slices.DeleteFunc(f.listFileHolders(stalled), func(name string) bool { return name == stalled.Server })
+		startTime := time.Now()
+		require.NoError(f.t, f.table.MoveRegion(f.t.Context(), append(stalled.Route.StartKey, 0), holders[0]))
+		require.Less(f.t, time.Since(startTime), time.Second)
+	})
+}
+
+func TestReplicaMoveGivesWayToACleanStop(t *testing.T) {
+	runWithStalledReplicaMoves(t, func(f *fixture, stalled *pb.RegionStatus) {
+		require.NoError(f.t, f.StopServer(stalled.Server))
+		f.requireAllOpen()
+		require.Zero(f.t, f.getLeaderCounters().RecoveredRegionCount.Load())
+	})
+}
+
+func TestReplicaMoveGivesWayToAnEviction(t *testing.T) {
+	runWithStalledReplicaMoves(t, func(f *fixture, stalled *pb.RegionStatus) {
+		defer f.injectLatency(latencyFaults["throttle"], stalled.Server)()
+		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf(stalled.Server) == 0 })
+		require.Zero(f.t, f.getLeaderCounters().FenceCount.Load())
+	})
+}
