@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"crypto/rand"
 	"slices"
 	"strings"
@@ -36,18 +37,24 @@ func runWithStalledReplicaMoves(t *testing.T, test func(f *fixture, stalled *pb.
 				f.Disks[name].SetCapacity(usedBytes + 20<<20)
 			}
 		}
-		f.Disks["server-1"].SetFault(func(operation memfs.Operation, path string) error {
-			if operation == memfs.OperationWrite && strings.HasSuffix(path, ".upload") {
-				clock.Sleep(t.Context(), 25*time.Second)
-			}
-			return nil
-		})
-		defer f.Disks["server-1"].SetFault(nil)
+		defer f.stallUploads("server-1")()
 		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{}))
 		f.waitUntil("a replica moves", func() bool { return len(f.listReplicaMoves()) > 0 })
 		time.Sleep(time.Second)
 		test(f, f.listReplicaMoves()[0])
 	})
+}
+
+// stallUploads delays each write to a new file on the server by almost the sender's timeout.
+func (f *fixture) stallUploads(name string) (removeStall func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	f.Disks[name].SetFault(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && strings.HasSuffix(path, ".upload") {
+			clock.Sleep(ctx, 25*time.Second)
+		}
+		return nil
+	})
+	return cancel
 }
 
 func (f *fixture) listReplicaMoves() []*pb.RegionStatus {

@@ -190,9 +190,10 @@ func TestMoveCopiesToASlowServerOnlyIfNoOtherExists(t *testing.T) {
 	for serverCount, isNeeded := range map[int]bool{3: true, 4: false} {
 		servers := planningtest.MakeServers(serverCount)
 		servers[2].DemotionCause = "it is slow"
-		replicaIDs := planningtest.MakePlanner(servers, nil).SelectCopyset(2, []uint64{1, 2, 3}, 0)
+		replicaIDs := planningtest.MakePlanner(servers, nil).SelectCopyset(2, []uint64{1, 2}, 0)
 		require.Len(t, replicaIDs, 3)
 		require.Equal(t, isNeeded, slices.Contains(replicaIDs, servers[2].Id))
+		require.Equal(t, []uint64{2, 1, 3}, planningtest.MakePlanner(servers, nil).SelectCopyset(2, []uint64{1, 2, 3}, 0), "an existing copy stays")
 	}
 }
 

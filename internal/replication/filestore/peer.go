@@ -124,12 +124,22 @@ func (s *Store) isSuspected(serverID uint64) bool {
 	return s.suspects.IsSuspected(s.getProcessKey(serverID))
 }
 
-// IsServerDown reports whether a new file would have a substitute for the server.
+// IsServerDown reports whether a new file would have a substitute for a server that is expected back. A slow
+// peer never leaves the replica sets, so it counts for only as long as repair would wait for a dead one.
 func (s *Store) IsServerDown(serverID uint64) bool {
-	return !s.isLive(serverID) || s.isAvoided(serverID)
+	if !s.isSlowPeer(serverID) {
+		s.slowSince.Delete(serverID)
+	} else if since, isKnown := s.slowSince.SetIfAbsent(serverID, time.Now()); !isKnown || time.Since(since) < maxRepairGracePeriod {
+		return true
+	}
+	return !s.isLive(serverID) || s.isSuspected(serverID)
 }
 
 // isAvoided reports whether the server is suspected, or is a slow peer.
 func (s *Store) isAvoided(serverID uint64) bool {
-	return s.isSuspected(serverID) || serverID != s.config.ServerID && s.config.Membership.GetServer(serverID).IsDemoted()
+	return s.isSuspected(serverID) || s.isSlowPeer(serverID)
+}
+
+func (s *Store) isSlowPeer(serverID uint64) bool {
+	return serverID != s.config.ServerID && s.config.Membership.GetServer(serverID).IsDemoted()
 }

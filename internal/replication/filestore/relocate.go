@@ -41,9 +41,16 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 	for range 2 {
 		p := &plan{region: region, manifest: region.GetManifest(), replicaServerIDs: replicaServerIDs, minCopyCount: placement.ReplicaCount}
 		for _, reference := range p.manifest.ListAllFiles() {
+			file, serverIDs := reference.File, replicaServerIDs
+			if acceptingIDs := r.omitSlowServers(serverIDs, file); len(acceptingIDs) < len(serverIDs) {
+				substituted := ring.PlaceReplicas(placement.Request{CurrentIDs: joinServerIDs(acceptingIDs, file.ReplicaServerIds), IsExcluded: r.store.isSuspected})
+				if substituted.IsComplete() && !substituted.IsConfinedToOneRack {
+					serverIDs = substituted.ServerIDs
+				}
+			}
 			// A listed copy is checked before another one is given up.
-			isChanged := !isSameSet(reference.File.ReplicaServerIds, replicaServerIDs)
-			p.addFile(reference.File, replicaServerIDs, func(uint64) bool { return isChanged })
+			isChanged := !isSameSet(file.ReplicaServerIds, serverIDs)
+			p.addFile(file, serverIDs, func(uint64) bool { return isChanged })
 		}
 		if err := r.store.executePlan(ctx, p); err != nil {
 			return fmt.Errorf("relocate region %d to servers %v: %w", regionID, replicaServerIDs, err)

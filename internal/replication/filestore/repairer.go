@@ -139,8 +139,9 @@ func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Reg
 			lacksCopy := !slices.Contains(file.ReplicaServerIds, serverID) || known.isMissing(serverID, file)
 			return isExcluded(serverID) || lacksCopy && isFull(r.store.config.Membership.GetServer(serverID))
 		}
-		if slices.ContainsFunc(serverIDs, request.IsExcluded) {
-			request.CurrentIDs, serverIDs = joinServerIDs(file.ReplicaServerIds, targetIDs), nil
+		acceptingIDs := r.omitSlowServers(targetIDs, file)
+		if p.replicaServerIDs != nil && len(acceptingIDs) < len(targetIDs) || slices.ContainsFunc(serverIDs, request.IsExcluded) {
+			request.CurrentIDs, serverIDs = joinServerIDs(file.ReplicaServerIds, acceptingIDs), nil
 			if p.replicaServerIDs != nil {
 				serverIDs = ring.PlaceReplicas(request).ServerIDs
 			}
@@ -152,6 +153,18 @@ func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Reg
 		p.addFile(file, serverIDs, func(serverID uint64) bool { return known.isMissing(serverID, file) && !known.isUnavailable(serverID) })
 	}
 	return p
+}
+
+// omitSlowServers returns serverIDs without the slow peers that lack file. Such a server keeps its copies
+// and its position in the replica set, and the files that it misses stay on their substitutes.
+func (r *Repairer) omitSlowServers(serverIDs []uint64, file *pb.StoredFile) []uint64 {
+	isOmitted := func(serverID uint64) bool {
+		return !slices.Contains(file.ReplicaServerIds, serverID) && r.store.isSlowPeer(serverID)
+	}
+	if !slices.ContainsFunc(serverIDs, isOmitted) {
+		return serverIDs
+	}
+	return slices.DeleteFunc(slices.Clone(serverIDs), isOmitted)
 }
 
 // getRemainingGrace is positive while serverID is in its grace period for a region with minCopyCount.

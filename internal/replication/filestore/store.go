@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -69,6 +71,8 @@ type Store struct {
 	// roundTripPool has connections on which no chunk delays a call.
 	roundTripPool *rpc.Pool
 	lastTargetID  atomic.Uint64
+	// slowSince holds, by server id, when IsServerDown first found a peer slow.
+	slowSince syncutil.Map[uint64, time.Time]
 	// suspects have failed a call.
 	suspects *suspects.Table[processKey]
 	// suspectFiles holds files whose local copy failed a read.

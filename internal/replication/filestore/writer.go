@@ -99,7 +99,7 @@ func (w *writer) selectReplicas(keptIDs []uint64) placement.Placement {
 	}
 	directory := w.store.config.Membership
 	return placement.NewRing(directory.ListServers()).PlaceReplicas(placement.Request{
-		OwnerID: firstID, CurrentIDs: joinServerIDs(keptIDs, w.preferredIDs), Seed: seed,
+		OwnerID: firstID, CurrentIDs: joinServerIDs(keptIDs, w.preferredIDs), IsNewFile: true, Seed: seed,
 		IsExcluded: func(serverID uint64) bool { return slices.Contains(w.failedIDs, serverID) },
 		IsSuspected: func(serverID uint64) bool {
 			return !slices.Contains(keptIDs, serverID) && (w.store.isSuspected(serverID) || isFull(directory.GetServer(serverID)))

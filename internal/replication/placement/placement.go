@@ -28,8 +28,11 @@ type Request struct {
 	// only if no other machine qualifies. Both may be nil.
 	IsExcluded, IsSuspected func(serverID uint64) bool
 	// IsLogSegment marks data that is small and short-lived. A disk at DISK_STATE_HIGH accepts
-	// it, and an existing copy stays on a slow server or a full disk.
+	// it, and an existing copy stays on a full disk.
 	IsLogSegment bool
+	// IsNewFile is set if CurrentIDs have yet to receive the data. A slow one among them is then
+	// replaced, whereas an existing copy stays on it.
+	IsNewFile bool
 	// Consecutive seeds rotate through the owner's copysets.
 	Seed uint64
 }
@@ -196,7 +199,7 @@ func (s *selection) getPenalty(server *pb.Server) (sum penalty) {
 	addPenalty(s.request.isSuspected(server), penaltySuspected)
 	// An existing copy stays, so that a stall of seconds starts no repair.
 	addPenalty(server.HasFailedDisk && (!hasCopy || s.request.isSuspected(server)), penaltyFailedDisk)
-	addPenalty(server.IsDemoted() && (!hasCopy || !isLog), penaltySlow)
+	addPenalty(server.IsDemoted() && (!hasCopy || s.request.IsNewFile), penaltySlow)
 	addPenalty(!hasCopy, penaltyNewCopy)
 	// A copy leaves a full disk only for a normal one. Otherwise nearly full disks would exchange copies for ever.
 	switch isFull := server.DiskState == pb.DiskState_DISK_STATE_FULL; {

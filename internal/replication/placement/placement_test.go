@@ -100,6 +100,7 @@ func TestPlaceReplicas(t *testing.T) {
 		{name: "a removing server is the last resort", states: ".r.d", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}},
 		{name: "a slow server does not justify its rack", racks: "aabc", states: "...s", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}, violatesRacks: true},
 		{name: "a log segment stays on a slow server", states: ".s..", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}, isLogSegment: true},
+		{name: "a file stays on a slow server", states: ".s..", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}},
 		{name: "a high disk keeps its copy", states: ".h..", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}},
 		{name: "a normal disk precedes a high one", states: "..hh.h", currentIDs: []uint64{1, 2}, expectedIDs: []uint64{1, 2, 5}, isUnderReplicated: true},
 		{name: "a high disk precedes a full one", states: "..ffhf", currentIDs: []uint64{1, 2}, expectedIDs: []uint64{1, 2, 5}, isUnderReplicated: true},
