@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -78,6 +79,10 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 	if err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed || sample.report.IsStopping || sample.report.IsConnectingClients {
 		return nil //nolint:nilerr // It is still starting, or it has handed the regions over.
 	}
+	// Copies are throttled, and would occupy every stream while the other regions wait.
+	slices.SortStableFunc(regions, func(left, right metastore.Region) int {
+		return cmp.Compare(countMissedBytes(left.Manifest, serverID), countMissedBytes(right.Manifest, serverID))
+	})
 	samples := map[uint64]*serverSample{}
 	isOwner := map[uint64]bool{}
 	for _, region := range regions {
@@ -101,4 +106,14 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 		}
 	}
 	return moves.Wait()
+}
+
+// countMissedBytes returns the size of the files of manifest that serverID lacks.
+func countMissedBytes(manifest *pb.Manifest, serverID uint64) (byteCount uint64) {
+	for _, reference := range manifest.ListAllFiles() {
+		if !slices.Contains(reference.File.ReplicaServerIds, serverID) {
+			byteCount += reference.File.SizeBytes
+		}
+	}
+	return byteCount
 }

@@ -61,7 +61,7 @@ func newLeader(ctx context.Context, c *Coordinator) *leader {
 	}
 	status := &statusReporter{
 		termCtx: ctx, config: c.config, tracker: c.tracker, network: c.network, monitor: c.monitor, pool: c.pool, logs: c.logs,
-		timeKeeper: c.timeKeeper, events: events, caller: caller, sampler: sampler, transitions: transitions, loads: loads, deadLogs: deadLogs,
+		timeKeeper: c.timeKeeper, events: events, caller: caller, sampler: sampler, transitions: transitions, loads: loads, deadLogs: deadLogs, speeds: speeds,
 	}
 	admin := &admin{
 		termCtx: ctx, coordinators: c.config.Coordinators, logger: logger, tracker: c.tracker, store: c.store, kv: c.config.Metastore,

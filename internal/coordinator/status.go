@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/health"
@@ -26,6 +27,9 @@ import (
 const statusAgePerServer = 5 * time.Millisecond
 
 const maxOverloadedSampleAge = 10 * time.Second
+
+// maxShareDuringStop is the multiple of the mean count above which an owner must return regions before a server stops.
+const maxShareDuringStop = 1.5
 
 // statusReporter describes the cluster to operators. It changes nothing.
 type statusReporter struct {
@@ -43,6 +47,7 @@ type statusReporter struct {
 	transitions *transitionRunner
 	loads       *loadModel
 	deadLogs    *deadLogKeeper
+	speeds      *speedMonitor
 
 	inspections singleflight.Group
 	// files and retention hold the last results of the passes over all file references.
@@ -118,7 +123,7 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 		}
 		status.Settings, status.DamagedRegions, status.Compaction = c.Settings, c.listDamagedRegions(samples), describeCompactions(c, samples)
 		addUnavailableCounts(status, c, samples, r.transitions.inProgress.Clone(), files.missing, canWrite)
-		addServerStatus(status, c, samples, canWrite)
+		r.addServerStatus(status, c, samples, canWrite)
 		status.HotKeys = listHotKeys(c, samples)
 	})
 	if len(files.absentHolderIDs) > 0 {
@@ -180,7 +185,7 @@ func (r *statusReporter) listCoordinators(ctx context.Context) (coordinators []*
 }
 
 // addServerStatus fills in the servers and the counts of regions.
-func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample, canWrite bool) {
+func (r *statusReporter) addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample, canWrite bool) {
 	status.RegionCount = uint64(len(c.Regions))
 	for _, server := range c.catalog.ListServers() {
 		serverStatus := &pb.ServerStatus{Server: server, RegionCount: uint64(len(c.regionsByOwner[server.Incarnation]))}
@@ -193,11 +198,24 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 			serverStatus.DiskFreeBytes, serverStatus.DiskCapacityBytes = sample.report.DiskFreeBytes, sample.report.DiskCapacityBytes
 		}
 		if server.Live && !server.IsDemoted() && !c.Settings.BalancerPaused {
-			serverStatus.DisplacedRegionCount = uint64(len(c.listDisplacedRegions(server)))
+			serverStatus.DisplacedRegionCount = uint64(len(r.listAwaitedReturns(c, server)))
 		}
 		serverStatus.Impairment = cmp.Or(serverStatus.Impairment, server.DemotionCause)
 		status.Servers = append(status.Servers, serverStatus)
 	}
+}
+
+// listAwaitedReturns returns the displaced regions of server for which the stop of another one should wait. In a
+// large cluster some eviction is always being undone, so its regions count only on an owner with too many.
+func (r *statusReporter) listAwaitedReturns(c clusterView, server *pb.Server) []metastore.Region {
+	regions := c.listDisplacedRegions(server)
+	if r.speeds.readmissions.Get(server.ProcessId).time.IsZero() {
+		return regions
+	}
+	maxRegionCount := maxShareDuringStop * float64(len(c.Regions)) / float64(len(c.liveIncarnations))
+	return slices.DeleteFunc(regions, func(region metastore.Region) bool {
+		return float64(len(c.regionsByOwner[region.Route.Incarnation])) <= maxRegionCount
+	})
 }
 
 // listRegions describes the regions of a table, in key order, from new reports.
