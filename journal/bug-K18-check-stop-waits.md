@@ -1,6 +1,6 @@
 # K18: `check-stop` waited for up to 121 s
 
-Status: limit. `check-stop` waits for a return, and a return waits for repair and after repeated fences. `TestFlappingServerWaitsLongerEachTime` and `TestRollingRestartKeepsOwnersAndReplicaSets` assert the wait. Which of those caused it on 60 machines was never traced.
+Status: limit. `check-stop` waits for a return, and a return waits for repair and after repeated fences. `TestFlappingServerWaitsLongerEachTime` and `TestRollingRestartKeepsOwnersAndReplicaSets` assert the wait. A second run on 60 machines showed two causes, which are fixed: [B1003](bug-B1003-slow-server-loses-its-copies.md) and [H1004](bug-H1004-check-stop-waits-for-evictions.md).
 
 **Found by** a model review of the journal.
 

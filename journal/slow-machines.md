@@ -41,7 +41,7 @@ Probation needs 20 s of checks below three times the peers. A failed check costs
 
 ## Duties
 
-Log writers, new files and moves avoid a marked server while three other machines exist. Reads try its copies last, and repair treats it as absent. A server marks the peers that it reaches through a relay in its own directory only, so the same code avoids them.
+Log writers, new files and moves avoid a marked server while three other machines exist. Reads try its copies last. Until [B1003](bug-B1003-slow-server-loses-its-copies.md), repair treated it as absent. A server marks the peers that it reaches through a relay in its own directory only, so the same code avoids them.
 
 Two first versions were wrong. The leader's replica sets for moves ignored the mark. The limit counted only live servers, and an evicted one is not live until it has registered again, so a third eviction passed.
 

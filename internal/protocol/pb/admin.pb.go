@@ -1996,7 +1996,8 @@ type ServerStatus struct {
 	DiskCapacityBytes uint64 `protobuf:"varint,20,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	// Cluster time at which it went down; zero if it is live, or if that is unknown.
 	DownMicroseconds int64 `protobuf:"varint,21,opt,name=down_microseconds,json=downMicroseconds,proto3" json:"down_microseconds,omitempty"`
-	// The regions of other owners that the leader will return to this live server.
+	// The regions of other owners that the leader will return to this live server. After an
+	// eviction, only those of owners with over 1.5 times the mean count.
 	DisplacedRegionCount uint64 `protobuf:"varint,22,opt,name=displaced_region_count,json=displacedRegionCount,proto3" json:"displaced_region_count,omitempty"`
 	// Requests wait for it, in its queues or in those of clients.
 	IsOverloaded  bool `protobuf:"varint,23,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`

@@ -39,7 +39,7 @@ type Config struct {
 	Background *background.Budget
 	// GetFreeBytes, unless nil, returns the free space of the disk, and whether that limits the size of a region.
 	GetFreeBytes func() (freeBytes int64, isLimit bool)
-	// IsServerDown, unless nil, reports whether a server is dead or does not answer. Repair soon removes such a one from the replica sets.
+	// IsServerDown, unless nil, reports whether a server is dead, does not answer or has just become slow. That lasts only for minutes.
 	IsServerDown func(serverID uint64) bool
 	// GetReplayBytes, unless nil, returns the size of the log records that are buffered for regions that wait to be opened.
 	GetReplayBytes func() int64

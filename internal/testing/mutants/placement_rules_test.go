@@ -60,6 +60,21 @@ var placementMutants = []mutant{
 		"coordinator", "ServerThatIsSlowOnlyUnderLoadStaysEvicted",
 	},
 	{
+		"recovery reads no record that only fenced servers hold",
+		"replication/wal/tail.go", "return !r.isLivePeer(serverID) }))", "return false }))",
+		"replication/wal", "OnlyTheFencedWriterHolds",
+	},
+	{
+		"a slow server keeps its copies",
+		"replication/placement/placement.go", "(!hasCopy || s.request.IsNewFile)", "(!hasCopy || !isLog)",
+		"coordinator", "SlowServerNeitherLosesNorReceivesCopies",
+	},
+	{
+		"a slow server is not sent the files that it missed",
+		"replication/filestore/repairer.go", "&& r.store.isSlowPeer(serverID)", "&& false",
+		"coordinator", "SlowServerNeitherLosesNorReceivesCopies",
+	},
+	{
 		"an overdue eviction becomes a fence",
 		"coordinator/serverhealth/serverhealth.go", "e.Eviction.isOverdue(e.RegionCount, now)", "false",
 		"coordinator", "EvictionWithoutProgressBecomesAFence",
