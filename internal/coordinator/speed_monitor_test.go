@@ -227,7 +227,8 @@ func TestSlowServerGivesUpItsRegionsWhileItHasTheLastCopies(t *testing.T) {
 		f.requireRows()
 
 		f.waitUntil("the files are repaired", func() bool {
-			return !slices.ContainsFunc(f.listFileHolders(f.listRegions()[0]), func(name string) bool { return slices.Contains(holders, name) })
+			current := f.listFileHolders(f.listRegions()[0])
+			return len(current) == 3 && !slices.Contains(current, holders[0]) && !slices.Contains(current, holders[1]) && f.getStatus().UnderReplicatedCount == 0
 		})
 		f.KillServer(holders[2])
 		f.requireRows()

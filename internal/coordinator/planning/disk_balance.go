@@ -14,8 +14,11 @@ import (
 const utilizationTolerance = 0.05
 
 // getTargetLimit returns the utilization up to which a disk takes replicas from one at sourceUtilization.
-// Its free fraction must be a third larger, so that disks that are far from full need no copies.
-func getTargetLimit(sourceUtilization float64) float64 {
+// Unless that one is well above the mean, and so would be full first, the free fraction must be a third larger.
+func (b *balancePass) getTargetLimit(sourceUtilization float64) float64 {
+	if sourceUtilization > b.meanUtilization+utilizationTolerance {
+		return sourceUtilization - utilizationTolerance
+	}
 	return sourceUtilization - max(utilizationTolerance, (1-sourceUtilization)/3)
 }
 
@@ -89,7 +92,7 @@ func (b *balancePass) planDiskMoves() {
 		// Most failures are common to all regions, such as a rack without another disk.
 		failureCount := 0
 		for _, region := range slices.Concat(source.held, source.owned) {
-			isTooFull := getTargetLimit(source.getUtilization(0)) > b.minUtilization
+			isTooFull := b.getTargetLimit(source.getUtilization(0)) > b.minUtilization
 			if region.OwnerID == source.Id {
 				isTooFull = isTooFull && source.getUtilization(0) > b.meanUtilization+2*utilizationTolerance
 			}
@@ -117,7 +120,7 @@ func (b *balancePass) planDiskMove(source *balanceServer, region *Region) bool {
 				return serverID == source.Id || b.planner.IsUnreachable(serverID)
 			}
 			target := b.serversByID[serverID]
-			return target == nil || !target.mayCopy() || target.getUtilization(region.SizeBytes) > getTargetLimit(source.getUtilization(0))
+			return target == nil || !target.mayCopy() || target.getUtilization(region.SizeBytes) > b.getTargetLimit(source.getUtilization(0))
 		},
 	})
 	owner := b.serversByID[ownerID]
@@ -150,12 +153,12 @@ func (b *balancePass) compareNewOwners(region *Region, left, right *balanceServe
 
 // isAmongEmptiest reports whether target can add region without becoming a source of planDiskMoves.
 func (b *balancePass) isAmongEmptiest(target *balanceServer, region *Region) bool {
-	return !target.HasFullDisk() && getTargetLimit(target.getUtilization(region.SizeBytes)) <= b.minUtilization
+	return !target.HasFullDisk() && b.getTargetLimit(target.getUtilization(region.SizeBytes)) <= b.minUtilization
 }
 
 // mayLoseCopy reports whether source can lose region without becoming a new target of planDiskMoves.
 func (b *balancePass) mayLoseCopy(source *balanceServer, region *Region) bool {
 	remaining := source.Disk
 	remaining.addBytes(-int64(region.SizeBytes))
-	return remaining.getUtilization(0) >= min(b.minUtilization, getTargetLimit(b.maxUtilization))
+	return remaining.getUtilization(0) >= min(b.minUtilization, b.getTargetLimit(b.maxUtilization))
 }

@@ -12,8 +12,6 @@ const (
 	HotMemory              = hotMemory
 )
 
-func GetTargetLimit(sourceUtilization float64) float64 { return getTargetLimit(sourceUtilization) }
-
 func (p *Planner) SelectSuccessor(regionID uint64, owner *pb.Server, replicaIDs []uint64) uint64 {
 	return p.selectSuccessor(regionID, owner, replicaIDs)
 }

@@ -239,8 +239,7 @@ func TestBalancerEvensOutDisksAndThenRests(t *testing.T) {
 		// A disk keeps its own regions up to twice the tolerance above the mean of all racks.
 		meanUtilization := float64(placement.ReplicaCount*regionCount*regionBytes) / float64(totalCapacity)
 		for index, small := range servers[:rackCount] {
-			limit := min(getUtilization(small)-2*planning.UtilizationTolerance, planning.GetTargetLimit(getUtilization(small)))
-			require.Less(t, limit, max(meanUtilization, getUtilization(servers[index+rackCount]))+0.01)
+			require.Less(t, getUtilization(small), max(meanUtilization, getUtilization(servers[index+rackCount]))+2*planning.UtilizationTolerance+0.01)
 		}
 	})
 }
