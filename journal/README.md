@@ -190,6 +190,8 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [A fair Cassandra to compare with](cassandra-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)
 - [Four terabytes](four-terabytes.md)
+- [Four terabytes on sixty servers](four-terabytes-on-sixty.md)
+- [The national target](national-target.md)
 - [A thousand machines](thousand-servers.md)
 - [A review of the fixes of 0.6.0](review-of-0.6.0-fixes.md)
 - [A review of the storage engine of 0.6.0](review-of-0.6.0-storage.md)

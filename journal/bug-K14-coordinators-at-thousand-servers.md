@@ -1,6 +1,6 @@
 # K14: four-core coordinators lost their leader at 1,000 servers
 
-Status: open. It recurred on one machine, but in a state that separate machines may not reach. Nothing was changed in the code.
+Status: not reproduced in a working cluster. The leader did change on one machine, whose 1,000 servers never became usable. Nothing was changed in the code.
 
 **Found by** a model review of the journal.
 

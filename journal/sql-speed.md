@@ -130,7 +130,7 @@ That missed the target of twice the p99. A bill's page is a whole region, about 
 
 The two runs without a change met a host that withheld 6 to 9 cores, and had 10.1 and 12.5 ms.
 
-That plain yield starves a page on a CPU that is really shared. Beside one busy loop, `BenchmarkSelect/plain/bill` took 73 to 87 ms instead of 8.4 to 9.5, because each yield gave away a time slice. `processors.Pacer` therefore runs for as long as its last yield took, which gave 15 to 17 ms. It differs from the variant only after a yield of over 150 µs, and has not run on an idle machine.
+That plain yield starves a page on a CPU that is really shared. Beside one busy loop, `BenchmarkSelect/plain/bill` took 73 to 87 ms instead of 8.4 to 9.5, because each yield gave away a time slice. `processors.Pacer` therefore runs for as long as its last yield took, which gave 15 to 17 ms. It differs from the variant only after a yield of over 150 µs.
 
 A feeder's 500 meters are in about 370 of the 800 regions, and each region takes a request: about 110 µs on the server and 55 in the gateway (busy). One request for all regions of a server would save about 40% of that, and was not built.
 
