@@ -26,7 +26,7 @@ A weighted sum of the terms was not built: it has no threshold for "even enough"
 | --- | --- | --- | --- |
 | Load | 1.5 times the mean, and 2,000 gets a second above it; or saturation | 1.1 times the mean; the mean after saturation | 1.1 times the mean; 95% of its processors and of its measured capacity |
 | Each table, and then the totals | A count deviates by 15% and over one region | No two differ by more than one, or 5% where that copies | 1.3 times the mean; 80%; not hot in the last 10 minutes |
-| Disks | A difference of 5% | | |
+| Disks | A difference of 5%; from a disk near the mean, a third more free space | | [Two copies at a time](bug-B1001-replica-moves-accumulate.md) |
 | Successors | 65% and 3 regions above its share of the copysets | 25% and 1 | The disks' tolerance |
 
 **Load** is in gets: a write counts as two, and a scan as its time over 8 µs or its rows over 100. Release 0.5.0 reports only rows and no saturation, so only the first condition applies to its servers. A server's rate is the sum of the *lower* of each region's last two windows, and is compared with the mean of the *higher* of each server's. So a burst, a scan that passes through the table, and the order of the reports make nobody hot.
@@ -100,7 +100,7 @@ With 42,000 increments a second, the hot server on one core and all other nodes 
 - The parts of a split count as regions, so the counts may take further load from a server that was just relieved. One simulated server stayed at a fifth of the mean until its 10 minutes had passed.
 - A new leader has forgotten which servers were hot.
 - The work of log replicas is charged to nobody, and a get that reads the disk costs the same as any other.
-- Replicas do not move for the successors onto a disk that is 5% fuller than the emptiest, as in a rack with less space.
+- Replicas do not move for the successors onto a disk that would then give replicas to the emptiest, as in a rack with less space.
 
 ## The rules up to 0.5.0
 
