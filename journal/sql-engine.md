@@ -66,6 +66,8 @@ A second review wrote 420 statements as analysts, BI tools and ORMs do, and 100 
 
 asyncpg looks up an array's type with a recursive query. Recognizing that text would have tied the gateway to one release of one driver, so `WITH RECURSIVE` is implemented. The recursive term must have the reference directly in its `FROM`, which implies PostgreSQL's rules for it. `(a, b) IN (SELECT …)` searches sorted rows in the gateway and becomes no key range, so a join is faster.
 
+A third review, of the changes for speed, ran the seeds 139000 to 139024, and 2,662 generated statements on two more: numerics at the bounds of 64 bits, 39 forms of `EXISTS` in 14 outer queries, batched outer joins with groups, and measurements as keys. All had PostgreSQL's result, and 1.0 and 1.00, or 0 and -0, were one group. A division that `CASE`, `WHERE`, `FILTER`, `HAVING` or a join guards did not fail either; `EXISTS (SELECT 1 / 0 …)` does. It found W980 and B981.
+
 These remain:
 
 - `time + '2027-01-01'` reads the literal as a date. PostgreSQL reads it as an interval and fails.
@@ -73,4 +75,4 @@ These remain:
 - `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.
 - The most frequent refusals are `ROLLUP`, `count(t.*)`, `corr`, `ln`, `regexp_replace`, `to_char` of a number, and JSON. Django's `inspectdb` needs `WITH ORDINALITY`.
 - The catalog describes regiondb, so its sizes, roles and system objects differ. `indkey::int2[]` starts at 1 instead of 0.
-- A cursor starts its query at the first `FETCH`, also `WITH HOLD`.
+- A cursor starts its query at the first `FETCH`, or [`WITH HOLD`](bug-W980-held-cursor-uses-later-transaction.md) at `DECLARE`.
