@@ -26,3 +26,20 @@ A model reviewer who wrote none of it read sorted file 4, the merge's runs, the 
 A search for bytes cannot find a number in a columnar block, so `TestSeriesMatchModel` decodes the files after its purge. The other erasure tests search for random strings, which such a block stores as they are. The tests that the redesign changed have other data, and assertions as strict as before. Simulation seed 111230 is [H104](bug-H104-full-rack-refuses-writes.md): a flush had no space for 30.5 s.
 
 **A wrong guess.** A deletion by time range seemed to leave a tombstone that every purge would keep, and so to repeat the purge. Writes resolve it into a column tombstone.
+
+## A second review, of the later changes
+
+Another model reviewer read the gathered rows of reducers, the memtable's cursor, corrections in a page's run, the table of request ids, the pooled buffers and the event loop. It found one wait, [H940](bug-H940-run-overruns-a-page.md), and no wrong answer, by:
+
+- 56,000 random plans over gathered rows against rows that are decoded one by one, and 100 seeds of `TestSelectEqualsModel` with all rows in a memtable.
+- 400 seeds of the merge's `TestSeriesMatchModel` with more corrections and with columns that change between blocks, 60 of the region's, and 60 simulation seeds, which overwrite released buffers.
+- Stalled, slow and idle connections, and 80 closes of a server under load, with and without TLS, under the race detector.
+- `workloads/overload.json` at 0.45 of its rates, with all nodes on one core of a busy machine. The generators were the limit, and ended one run of three with edc390b7 and one without. In the others, 77,796 and 71,812 requests failed with it, and 23,794 and 79,636 without. Reads recovered within 10 s, and no server was fenced.
+
+| Changed test | Verdict |
+| --- | --- |
+| The reference of the merge's `TestSeriesMatchModel`, `rangeReducer`, the bound of `TestCacheGivesUpMemoryForOversizedRequests`, `TestHugePagesArePopulatedOnlyNearTheHeap` | Stricter. The cache's bound leaves 548 bytes beside the open file, instead of 1,024. |
+| The check of erasure, `TestBorrowedFieldRefersToPayload` | As strict. |
+| `TestReadersMissNoKeyWhilePagesSplit` | As strict, but it never read ahead. Now it does, and another test splits pages between a cursor's steps. |
+| `TestProcedureAuthorizesAndReservesBeforeItDecodes` | Weaker: it accepted any wait before a refusal. Its timeout is back, on a simulated clock. |
+| The import's bound of 13 writes | Weaker than the target of 12, at both rates. The bound is now 12, and the miss of 12.03 at 72,000 appends a second is asserted as such. |
