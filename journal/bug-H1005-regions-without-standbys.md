@@ -1,6 +1,6 @@
 # H1005: regions lack a standby for seconds after each change of their holders
 
-Status: open. The cause is inferred from logs and code, and has no test.
+Status: not reproduced by a test, and not fixed. It was seen on 60 servers, and its cause is inferred from their logs and the code.
 
 - **Found by:** the logs of 60 machines with 8,000 regions of 40 MB and 4,000 clients, at db6ba24d. Their hosts withheld 40 to 80% of some machines' time.
 - **Symptom:** A paused server's 167 regions were assigned in 88 ms, but 39 had no standby, and took about 900 ms to replay its log. Later, servers that had just been readmitted took 1 to 4.5 s for such regions.

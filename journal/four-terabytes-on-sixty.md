@@ -62,7 +62,7 @@ The targets are the calm longest read plus 100 ms for a crash, 200 for a silent 
 | 160 | A rack cut off | 62 to 573; 1,071; 4,037 | 4,391 | 288 | Missed |
 | 340 | A rack with a coordinator cut off | 263 to 863 | 2,073 | 379 | Met |
 
-Three faults came 8 to 10 s after their scheduled times, by an error in the schedule. The report labels those wrongly, and took an eviction for the pause, so this table comes from its series of stalls and the coordinators' logs. Only the first rack's 4 s were [traced](balancer.md).
+Three faults came 8 to 10 s after their scheduled times, by an error in the schedule. The report labels those wrongly, and took an eviction for the pause, so this table comes from its series of stalls and the coordinators' logs. The first rack's 4 s were [H1000](bug-H1000-recovery-reads-from-the-fenced-writer.md). At the pause and the second power loss, 39 regions each [had no standby](bug-H1005-regions-without-standbys.md), and took up to 1.2 s to open.
 
 ### What it showed
 
@@ -71,7 +71,7 @@ Three faults came 8 to 10 s after their scheduled times, by an error in the sche
 3. **`check-stop` never allowed the first server to stop.** It waited for regions to return to other servers, and some were always returning. After 200 s it was abandoned.
 4. **A successor had up to 298 regions,** 2.2 times the mean, with up to six servers evicted at once.
 
-[The balancer's entry](balancer.md) has the causes of these, and what was changed. No change has run on these machines.
+The first three are fixed: [B1003](bug-B1003-slow-server-loses-its-copies.md); [B1001](bug-B1001-replica-moves-accumulate.md) and [B1002](bug-B1002-handover-waits-for-a-copy.md); and [H1004](bug-H1004-check-stop-waits-for-evictions.md). The fourth is not. No fix has run on these machines.
 
 ### The restart
 

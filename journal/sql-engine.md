@@ -70,7 +70,6 @@ A third review, of the changes for speed, ran the seeds 139000 to 139024, and 2,
 
 These remain:
 
-- `time + '2027-01-01'` reads the literal as a date. PostgreSQL reads it as an interval and fails.
 - An error in a value that the result does not need depends on the plan, as it does in PostgreSQL.
 - `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.
 - The most frequent refusals are `ROLLUP`, `count(t.*)`, `corr`, `ln`, `regexp_replace`, `to_char` of a number, and JSON. Django's `inspectdb` needs `WITH ORDINALITY`.

@@ -30,6 +30,15 @@ func TestUnsupportedStatementsAreRefused(t *testing.T) {
 	}
 }
 
+// PostgreSQL reads the literal as an interval, and fails.
+func TestLiteralBesideATimeIsNotADate(t *testing.T) {
+	session := newMemorySession(SessionOptions{}, nil)
+	for _, text := range []string{"SELECT time '07:00' + '2027-01-01'", "SELECT '2027-01-01' + time '07:00'"} {
+		assert.NotEmpty(t, runQuery(t.Context(), session, text).errorCode, text)
+	}
+	require.Len(t, runQuery(t.Context(), session, "SELECT time '07:00' + date '2027-01-01'").rows, 1)
+}
+
 func TestSettingsAndTransactionsEqualPostgres(t *testing.T) {
 	t.Parallel()
 	connection, session := postgrestest.Start(t), newMemorySession(SessionOptions{}, nil)

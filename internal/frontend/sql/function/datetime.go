@@ -123,6 +123,9 @@ func defineDatetimeArithmetic() {
 		func(_ *value.Context, a, b value.Value) value.Value {
 			return value.CheckDate(a.GetInteger() + b.GetInteger())
 		})
+	// These are refused, but keep an untyped literal beside a time from being read as a date.
+	Define("+", value.Time, nil, value.Time, interval)
+	Define("+", value.Time, nil, interval, value.Time)
 	defineCommutative("+", value.Timestamp, date, value.Time, func(_ *value.Context, a, b value.Value) value.Value {
 		return value.CheckTimestamp(a.GetInteger()*value.Day + b.GetInteger())
 	})
