@@ -35,6 +35,11 @@ func (w *KeyWriter) GetRunCount() int { return len(w.runs) }
 // GetSeriesCount returns the number of changes of the prefix, plus one.
 func (w *KeyWriter) GetSeriesCount() int { return w.seriesCount }
 
+// HasLongSeries reports whether the series have minLength keys on average, apart from the first and the last.
+func (w *KeyWriter) HasLongSeries(minLength int) bool {
+	return w.GetCount() >= minLength*(w.seriesCount-2)
+}
+
 // Reset discards the keys.
 func (w *KeyWriter) Reset() {
 	w.runs, w.prefixes, w.content, w.seriesCount = w.runs[:0], w.prefixes[:0], w.content[:0], 0

@@ -59,7 +59,7 @@ func (w *Writer) EndsLongSeries(nextKey []byte) bool {
 func (w *Writer) HasRegularKeys(minSeriesLength int) bool {
 	const minRunLength = 4
 	runs := w.keys.runs
-	if len(w.states) < minSeriesLength*(w.keys.seriesCount-2) {
+	if !w.keys.HasLongSeries(minSeriesLength) {
 		return false
 	}
 	var steps sample

@@ -56,8 +56,8 @@ func (w *Writer) isColumnarBlockFull(nextKey []byte) bool {
 }
 
 func (w *Writer) hasRegularKeys() bool {
-	if w.IsFlush {
-		return w.columns.HasRegularKeys(minFlushSeriesLength)
+	if w.IsFlush { // A small block has too few series to tell their length, so the partition's count too.
+		return w.columns.HasRegularKeys(minFlushSeriesLength) && w.index.runs.HasLongSeries(minFlushSeriesLength)
 	}
 	return w.columns.HasRegularKeys(minSeriesLength)
 }
