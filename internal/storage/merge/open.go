@@ -53,7 +53,7 @@ func (m *merger) openSources(sources []Source, tail PropertiesProvider, request 
 		m.assignRoles(m.timeRange)
 	}
 	near, _ := m.orderBoundaries(request.Keys)
-	request.TotalRowCount, request.HoldsManyBlocks, m.pageFraction = 0, request.MayBlock && len(m.cursors) > unchargedSourceCount, 0
+	request.TotalRowCount, request.HoldsManyBlocks, m.pageFraction = 0, false, 0
 	for index := range m.cursors {
 		request.TotalRowCount += m.cursors[index].properties.RowCount
 		// A bound that precedes the request's keys says nothing.
@@ -210,7 +210,7 @@ func (m *merger) chargeSource() error {
 	}
 	err := m.request.Memory.Charge(byteCount)
 	if err == nil {
-		m.chargedBytes += byteCount
+		m.chargedBytes, m.request.HoldsManyBlocks = m.chargedBytes+byteCount, true
 	}
 	return err
 }
