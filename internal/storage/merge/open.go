@@ -19,8 +19,9 @@ const (
 	shortScanSourceBytes, longScanSourceBytes = 32 << 10, 64 << 10
 	// A long scan that has opened backlogSourceCount sources knows how many it needs for a page.
 	backlogSourceCount = 8
-	// A short scan opens eagerSourceCount sources without narrowBound, because it probably needs their rows.
-	eagerSourceCount = 2
+	// A scan opens eagerSourceCount sources without narrowBound, because it probably needs their rows.
+	// One of over maxNarrowedRowCount rows probably needs all.
+	eagerSourceCount, maxNarrowedRowCount = 2, 256
 	// maxConcurrentSeekCount bounds the disk reads that one scan has in progress.
 	maxConcurrentSeekCount = 16
 )
@@ -156,10 +157,10 @@ func (m *merger) isBacklogScan() bool {
 		m.pageFraction*float64(len(m.cursors)) <= float64(m.stats.SourceCount)
 }
 
-// narrowBound sets the bound of a short scan's cursor to its first key after boundary, and reports whether the index
+// narrowBound sets the bound of a cursor to its first key after boundary, and reports whether the index
 // has that. The files of one day's uploads all span the same keys, but only one has a block that the scan needs.
 func (m *merger) narrowBound(current *cursor, boundary []byte) bool {
-	if m.request.Access != AccessPoint || current.hasConsultedIndex || current.iterator != nil || current.sourceIndex == len(m.sources) || len(boundary) == 0 {
+	if m.request.Limits.RowCount > maxNarrowedRowCount || current.hasConsultedIndex || current.iterator != nil || current.sourceIndex == len(m.sources) || len(boundary) == 0 {
 		return false
 	}
 	current.hasConsultedIndex = true

@@ -81,7 +81,7 @@ func BenchmarkWindows(b *testing.B) {
 	}
 }
 
-func TestNewestReadingReadsFewFilesOfOneDay(t *testing.T) {
+func TestShortScansReadFewFilesOfOneDay(t *testing.T) {
 	const fileCount, meterCount = 16, 160
 	set, random := readingSet{}, rand.New(rand.NewPCG(1, 2))
 	files := newStore(t, &pb.Family{Name: "m", MaxVersions: 1})
@@ -101,5 +101,10 @@ func TestNewestReadingReadsFewFilesOfOneDay(t *testing.T) {
 		rows, _ := files.scanPage(row.NewPrefixRange(formatReadingKey(meter, 0)[:11]), true, merge.Limits{RowCount: 1}, nil)
 		require.Contains(t, rows[0], string(formatReadingKey(meter, firstReadingSeconds+95*900)))
 		require.LessOrEqual(t, files.reader.Stats.SourceCount, 3)
+
+		rows, _ = files.scanPage(row.Range{Start: formatReadingKey(meter, firstReadingSeconds+48*900)}, false, merge.Limits{RowCount: 96}, nil)
+		require.Len(t, rows, 96)
+		require.Contains(t, rows[95], string(formatReadingKey(meter+1, firstReadingSeconds+47*900)))
+		require.LessOrEqual(t, files.reader.Stats.SourceCount, 5)
 	}
 }
