@@ -126,16 +126,20 @@ func appendMask(buffer, payload []byte, group []element) []byte {
 		wordOffset := min(offset, length-8)
 		first, difference := binary.LittleEndian.Uint64(payload[group[0].getStart()+wordOffset:]), uint64(0)
 		for _, other := range group[1:] {
-			difference |= first ^ binary.LittleEndian.Uint64(payload[other.getStart()+wordOffset:])
+			start := other.getStart() + wordOffset
+			difference |= first ^ binary.LittleEndian.Uint64(payload[start:start+8])
 		}
 		difference >>= 8 * (offset - wordOffset)
-		var mask byte
-		for bit := 0; difference != 0; bit, difference = bit+1, difference>>8 {
-			mask |= min(byte(difference), 1) << bit
-		}
-		buffer = append(buffer, mask)
+		buffer = append(buffer, maskNonzeroBytes(difference))
 	}
 	return buffer
+}
+
+// maskNonzeroBytes sets bit i if byte i of word is not zero.
+func maskNonzeroBytes(word uint64) byte {
+	const lowBits = 0x7f7f7f7f7f7f7f7f
+	highBits := (word&lowBits + lowBits | word) &^ lowBits
+	return byte(highBits >> 7 * 0x0102040810204080 >> 56)
 }
 
 // RestoreGroups is the inverse of AppendGroups. It fills the elements of payload, and

@@ -24,3 +24,15 @@ func TestLowerBoundOfSuffixesExcludesNoKey(t *testing.T) {
 		}
 	})
 }
+
+func TestBuiltSummaryContainsEveryKey(t *testing.T) {
+	drawKey := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 255}), 0, 12)
+	rapid.Check(t, func(t *rapid.T) {
+		builder, keys := suffixSummaryBuilder{summary: suffixSummary{prefixLength: 1}, hasSelected: true}, rapid.SliceOfN(drawKey, 20, 60).Draw(t, "keys")
+		for _, key := range keys {
+			if builder.addKey(nil, key); !builder.summary.mayContainKey(key) {
+				t.Fatalf("key=%v is outside intervals=%v", key, builder.summary.intervals)
+			}
+		}
+	})
+}

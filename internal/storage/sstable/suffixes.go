@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
@@ -144,14 +145,44 @@ type suffixSummaryBuilder struct {
 	hasSelected bool
 	// branchCounts[n] counts the adjacent keys that first differ at byte n.
 	branchCounts [maxPrefixLength + 1]int
+	// abbreviations has abbreviateSuffix of the ends of intervals that the summary had. A summary only widens.
+	abbreviations [maxSuffixIntervalCount]struct{ start, end uint64 }
 	// These are the scratch memory of addRuns.
 	previous, first, last []byte
 }
 
 func (b *suffixSummaryBuilder) addKey(previousKey, key []byte) {
-	if !b.hasSelected || !b.summary.mayContainKey(key) {
+	if !b.hasSelected {
 		b.addKeys(previousKey, key, key)
+	} else {
+		b.includeKey(key)
 	}
+}
+
+// includeKey widens the summary to contain key.
+func (b *suffixSummaryBuilder) includeKey(key []byte) {
+	if b.summary.prefixLength == 0 || len(key) < b.summary.prefixLength {
+		return
+	}
+	if suffix := key[b.summary.prefixLength:]; len(suffix) >= 8 && b.isInsideInterval(abbreviateSuffix(suffix)) || b.summary.mayContainKey(key) {
+		return
+	}
+	b.summary.addKeys(key, key)
+	for index, interval := range b.summary.intervals {
+		b.abbreviations[index].start, b.abbreviations[index].end = abbreviateSuffix(interval.Start), abbreviateSuffix(interval.End)
+	}
+}
+
+// isInsideInterval reports whether the summary contains every suffix with abbreviation. It has no
+// branch on the comparisons, which random suffixes would mispredict.
+func (b *suffixSummaryBuilder) isInsideInterval(abbreviation uint64) bool {
+	var count uint64
+	for _, interval := range &b.abbreviations {
+		_, isAboveStart := bits.Sub64(interval.start, abbreviation, 0)
+		_, isBelowEnd := bits.Sub64(abbreviation, interval.end, 0)
+		count += isAboveStart & isBelowEnd
+	}
+	return count > 0
 }
 
 // addRuns takes only the ends of each run.
@@ -200,8 +231,8 @@ func (b *suffixSummaryBuilder) finishSummary() suffixSummary {
 	for sample := row.NewDecoder(b.sample); !sample.IsEmpty(); {
 		if first, last := sample.ReadBytes(), sample.ReadBytes(); last != nil {
 			b.summary.addKeys(first, last)
-		} else if !b.summary.mayContainKey(first) {
-			b.summary.addKeys(first, first)
+		} else {
+			b.includeKey(first)
 		}
 	}
 	bytesutil.ReleaseBuffer(b.sample)
