@@ -70,6 +70,7 @@ func (b *dataBlock) decodeDelta(position int, request *merge.Request, delta *row
 		*buffer = b.columns.DecodeDelta((*buffer)[:0], position, delta)
 		return
 	}
+	prefetch.GetSliceSpan(b.rows.GetEntries(position, position+1)).Load() // The copy would wait for a second cache miss.
 	b.rows.DecodeDelta(position, delta)
 	*buffer = delta.Append((*buffer)[:0])
 	_, _ = delta.Decode(*buffer) // Append has written it.

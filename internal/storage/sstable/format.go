@@ -72,15 +72,15 @@ type metadata struct {
 	// keySpan has the bytes of FirstKey, LastKey and suffixes, indexSpan also the start of topIndex, and groupSpan that of partitions.
 	keySpan, indexSpan, groupSpan prefetch.Span
 	rangeTombstones               []row.Range
-	filterBytes                   uint64
-	filterOffset                  uint64
-	suffixes                      suffixSummary
-	Properties
-	topIndex  index
-	sideBlock handle
-	version   uint32
 	// isClipped is set if the file has rows outside the bounds of its Reader.
-	isClipped                   bool
+	isClipped bool
+	suffixes  suffixSummary
+	// GetScanProperties needs no field after Properties.
+	Properties
+	filterBytes, filterOffset   uint64
+	topIndex                    index
+	sideBlock                   handle
+	version                     uint32
 	partitions, bloomPartitions pinnedBlocks
 }
 

@@ -80,6 +80,7 @@ var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewIterator implements merge.Source.
 func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
+	prefetch.LoadObject(r)
 	i := iteratorPool.Get().(*iterator)
 	i.hasReadResident, i.skipsBlocks, i.timestamps = false, false, allTimestamps
 	i.reader, i.request, i.step, i.locations = r, request, 1, i.locations[:0]

@@ -160,7 +160,11 @@ func (p *partition) searchRuns(key []byte, prefersPrevious bool) (position, rowI
 	if prefersPrevious {
 		minEnd--
 	}
-	if position = sort.Search(p.count-1, func(position int) bool { return p.getKeyEnd(position) >= minEnd }); position > 0 {
+	// The search has no branch on the key ends, which would be mispredicted.
+	for length := p.count - 1; length > 0; length /= 2 {
+		position += (length + 1) / 2 & ((p.getKeyEnd(position+(length-1)/2) - minEnd) >> 63)
+	}
+	if position > 0 {
 		rowIndex -= p.getKeyEnd(position - 1)
 	}
 	return position, rowIndex, isFound
@@ -168,6 +172,9 @@ func (p *partition) searchRuns(key []byte, prefersPrevious bool) (position, rowI
 
 // decodeSeparator returns a nil rest for malformed input.
 func decodeSeparator(input []byte) (sharedLength int, suffix, rest []byte) {
+	if len(input) >= 2 && input[0]|input[1] < 0x80 && int(input[1]) <= len(input)-2 { // Both lengths have one byte.
+		return int(input[0]), input[2:][:input[1]], input[2:][input[1]:]
+	}
 	shared, sharedBytes := binary.Uvarint(input)
 	if sharedBytes <= 0 {
 		return 0, nil, nil

@@ -74,7 +74,7 @@ func (r *Reader) LocateFilterLine(request *merge.Request) *merge.FilterLine {
 }
 
 // PrefetchFields implements merge.FileSource.
-func (r *Reader) PrefetchFields() { prefetch.LoadObject(r) }
+func (r *Reader) PrefetchFields() { prefetch.GetFieldSpan(&r.isLoaded, &r.metadata.Properties).Load() }
 
 // PrefetchKeys implements merge.FileSource.
 func (r *Reader) PrefetchKeys() {
@@ -115,7 +115,7 @@ func (r *Reader) AppendIndexedKey(buffer, boundary []byte, reverse bool) []byte 
 
 // prefetchIndex starts the loads that lead to a partition. The metadata must be loaded.
 func (r *Reader) prefetchIndex() {
-	r.PrefetchFields()
+	prefetch.LoadObject(r)
 	r.metadata.indexSpan.Load()
 	r.metadata.groupSpan.Load()
 }

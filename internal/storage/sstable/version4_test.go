@@ -185,6 +185,26 @@ func TestCodecFollowsAChangeOfTheRows(t *testing.T) {
 	checkFile(t, rand.New(rand.NewPCG(1, 1)), &file, deltas)
 }
 
+func TestFlushHasColumnarBlocksOnlyForLongSeries(t *testing.T) {
+	const rowCount = 40_000
+	for shape, expectedShare := range map[string]float64{"one-day": 0, "live": 1, "status-rows": 1} {
+		file := new(sstabletest.File)
+		writer := newVersionWriter(file, 4)
+		writer.IsFlush, writer.SelectsCodecAtRandom = true, false
+		writeDeltas(t, writer, rowsets.Generate(shape, rowCount))
+		iterator, columnarCount := openWarmFile(t, file, blockcache.New(8<<20)).NewIterator(newRequest()), 0
+		delta, err := iterator.Seek(nil)
+		for ; delta != nil; delta, err = iterator.Next() {
+			if block, _, _ := iterator.(merge.BlockIterator).GetBlock(); block != nil {
+				columnarCount++
+			}
+		}
+		iterator.Close()
+		require.NoError(t, err)
+		require.InDelta(t, expectedShare, float64(columnarCount)/rowCount, 0.02, shape)
+	}
+}
+
 func TestRunsAnswerForAnAbsentKeyWithoutARead(t *testing.T) {
 	deltas, file := rowsets.Generate("absent-readings", 20_000), new(sstabletest.File)
 	writeDeltas(t, newVersionWriter(file, 4), deltas)
