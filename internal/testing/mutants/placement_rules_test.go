@@ -81,7 +81,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"a leader needs connections from a majority",
-		"cluster/metastore/etcd/links.go", "min(answerCount, m.countProbingSlots())", "answerCount",
+		"cluster/metastore/etcd/links.go", "min(answerCount, 1+len(m.listProbingSlots()))", "answerCount",
 		"cluster/metastore/etcd", "LeaderThatRefusesConnectionsHandsOver",
 	},
 	{
