@@ -74,7 +74,7 @@ func (w *Writer) HasRegularKeys(minSeriesLength int) bool {
 // mostly repeat a layout. Other rows are slow to encode and to decode.
 func (w *Writer) HasRegularRows() bool {
 	count := len(w.states)
-	return 256*(count-w.plainCount) <= count && (2*w.cellCount >= count*len(w.columns) || 4*w.layoutChangeCount <= count)
+	return 32*(count-w.plainCount) <= count && (2*w.cellCount >= count*len(w.columns) || 4*w.layoutChangeCount <= count)
 }
 
 // Add copies a delta to a block of fewer than MaxRowCount rows. Its key must be above the
