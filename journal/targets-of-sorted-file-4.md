@@ -53,22 +53,44 @@ Imports are [not cut by window](time-windows.md#seven-years-on-real-servers). Th
 
 ## Against release 0.5.0
 
-The same benchmark ran on both releases [at the same time on one core](read-speed.md#recent-rows-and-corrections-in-pages). Each figure is the ratio of CPU time, and a range has repetitions. Cached blocks of 0.5.0 are decoded, which is its best state. Scans return plain records.
+The same benchmark ran on both releases [at the same time on one core](read-speed.md#recent-rows-and-corrections-in-pages). Each figure is the ratio of CPU time, and a range has repetitions. Cached blocks of 0.5.0 are decoded, which is its best state. Scans return plain records. The long scans of the last three lines, and the short one with column tombstones, ran alternately instead: a long scan yields a shared core, and then takes 1.4 times the CPU of 0.5.0 with a few readings in each file, up to 1.2 with uploads, and 2.5 with column tombstones.
 
 | Rows | Size | Write | Compact | Get | Newest row | Scan of 96 rows | Long scan |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| JSON | 0.95 | 1.03 to **1.11** | 1.06 to 1.08 | 0.84 | 0.95 | 0.94 | 0.90 |
+| JSON | 0.95 | 1.02 to 1.07 | 1.06 to 1.08 | 0.84 | 0.95 | 0.94 | 0.90 |
 | Random blobs | 0.99 | 1.05 | 1.04 | 0.83 | 1.00 | 0.79 | 0.89 |
-| Random keys | 1.00 | **1.12 to 1.17** | 1.03 to **1.17** | 0.97 to **1.19** | 0.91 | 0.80 to 0.89 | 0.77 to 0.96 |
+| Random keys | 1.00 | 1.08 to **1.12** | 1.05 to **1.14** | 0.93 to 0.99 | 0.91 | 0.80 to 0.89 | 0.77 to 0.96 |
 | Wide rows | 1.00 | 1.00 | 1.00 | 1.03 | | 1.01 | 1.02 |
 | Three versions | 0.98 | 1.03 | 1.02 | 1.03 | | 1.06 | 1.01 |
 | 10% row tombstones | 0.95 | 1.04 | **1.24** | 1.04 | 0.85 | 0.96 | 0.80 |
-| 1% column tombstones | 0.51 | **1.46** | **1.25** | **1.60** | | **1.89** | **1.88** |
-| 32 files with a few readings of each meter | | | **1.20** | 0.96 | **1.21** | 0.89 | 0.99 |
-| 32 files with a day of some meters | | | **1.31** | **1.33 to 1.37** | 0.76 | 1.10 to **1.13** | 1.00 |
+| 1% column tombstones | 0.51 | **1.38 to 1.45** | **1.25** | **1.44 to 1.66** | | **2.1** | **2.1** |
+| 32 files with a few readings of each meter | | | **1.15** | 0.91 to **1.08** | **1.09 to 1.18** | 0.89 to 0.93 | 0.99 to **1.04** |
+| 32 files with a day of some meters | | | **1.16** | **1.10 to 1.23** | 0.60 to 0.72 | 0.70 to 0.80 | 0.91 to 0.96 |
 
 - **Compactions** of row tombstones and of the 32 files now write columnar blocks, of half the size.
-- **Few column tombstones** leave a block columnar, with that codec's costs. Above 3% of such rows it is a row block.
+- **Few column tombstones** leave a block columnar, with that codec's costs. Without any tombstone, eight integers take 1.4 times as long to get, and 1.6 and 2.1 times to scan as plain records. Above 3% of such rows it is a row block. A limit of 0.4% gave gets 0.85 to 1.01, but writes still 1.15 to 1.22 and scans on a shared core 1.3 to 1.5, at 0.94 of the size instead of 0.51.
 - **Random keys** pay for the range of suffixes, and for the attempts at a columnar block.
-- **A get among uploads** searches a partition's runs, which takes 0.5 µs longer than its separators. The same runs save the newest row 13 µs, so they stay.
-- **The newest row among 32 files** prefetches each file's fields, which pays only when they are not in the processor's cache. It also copies its blocks, to [bound its memory](bug-B106-reads-of-many-files-exceed-memory.md).
+- **A get among uploads** searches a partition's runs, which takes 0.3 µs longer than its separators, and copies its row. The same runs save the newest row 13 µs, so they stay.
+- **The newest row among 32 files** prefetches each file's fields, which pays only when they are not in the processor's cache. The prefetches are a tenth of its profile.
+
+### What each change gained
+
+Ratios to 0.5.0, from builds that ran at the same time on one core. Repetitions differ by about 0.05.
+
+| Change | Gain |
+| --- | --- |
+| A flush judges the length of its series by the partition too. Small attempts had kept winning, so 19% of a flush of uploads was columnar. | Get among uploads 1.48 to 1.33 |
+| A scan [copies blocks](bug-B106-reads-of-many-files-exceed-memory.md) from its fifth open source on | Newest row 1.22 to 1.17 |
+| Scans of up to 256 rows, not 32, ask the index before they open a file | 96 rows among uploads 1.07 to 0.73. Files of 4 to 96 readings of every meter take 1 to 4% longer. |
+| A scan prefetches only the fields that precede the opening of a file | Newest row 1.16 to 1.09 |
+| A get prefetches all of its row in a row block | Get among uploads 1.30 to 1.14–1.22 |
+| Fewer branches in the two searches of a partition | Gets 0 to 5% |
+| The writer tests a suffix against 8 bytes of each interval | Writes of random keys 3 to 4% |
+| The mask of a transposed group without a loop over bytes | 2 to 3% of that write's profile |
+
+These gained nothing:
+
+- Varints of headers without a branch on their length: columnar gets took 2 to 6% longer.
+- One search of the patches instead of two in a sum of differences: within 1%. A get in a file of 96 readings a meter is therefore unchanged. A quarter of it parses headers, and another decodes the row.
+- Prefetching each filter line as it is located: gets among uploads took a tenth longer.
+- The transposer's inner loop as a function of its own.
