@@ -71,7 +71,7 @@ The same benchmark ran on both releases [at the same time on one core](read-spee
 - **Few column tombstones** leave a block columnar, with that codec's costs. Without any tombstone, eight integers take 1.4 times as long to get, and 1.6 and 2.1 times to scan as plain records. Above 3% of such rows it is a row block. A limit of 0.4% (d5d80f89, removed in 2b57e204) gave gets 0.85 to 1.01, but writes still 1.15 to 1.22 and scans on a shared core 1.3 to 1.5, at 0.94 of the size instead of 0.51.
 - **Random keys** pay for the range of suffixes, and for the attempts at a columnar block.
 - **A get among uploads** searches a partition's runs, which takes 0.3 µs longer than its separators, and copies its row. The same runs save the newest row 13 µs, so they stay.
-- **The newest row among 32 files** prefetches each file's fields, which pays only when they are not in the processor's cache. The prefetches are a tenth of its profile.
+- **The newest row among 32 files** prefetches each file's fields, which pays only when they are not in the processor's cache. They were a tenth of its profile before they were shortened.
 
 ### What each change gained
 
