@@ -29,6 +29,15 @@ Another model read these changes, with a second failure at each step. It found n
 - The tests of permanent limits, of evictions and of the delayed commits are as strict as before. The in-memory test of H148 changes the leader itself, so only the test with etcd shows the handover.
 - It only read the shared request ids, the learner's earlier stop, the region index, the fix of H33, and the behavior beside 0.5.0. An owner of 0.5.0 makes ordinary moves of an eviction, so the balancer refills it instead of a return.
 
+## The end of a recovered log, and slow servers
+
+A third model read the fixes of H1000, B1001 and B1003, and the cancellation of a move's copies.
+
+- [H1000](bug-H1000-recovery-reads-from-the-fenced-writer.md) is safe. Every acknowledged record is on each authoritative replica of its segment, so the new end is one that a silent fenced server already gave. `fenced_copies_test.go` covers old, empty and corrupt live copies, live spares, an undecided tail, and two recoveries with different ends. The log's simulation passed seeds 141,000 to 141,499. Standbys, a change of leader and 0.5.0 were only read.
+- It fixed [H1040](bug-H1040-two-slow-holders-leave-no-successor.md). `check-stop` still requires three copies, available regions and standbys; only its wait for returns is shorter.
+- A transition that bypasses the leader's `inProgress` is missing from `status` and from its target's load. The owner still excludes a second one.
+- The two changed tests of slow servers are as strict for the new rule. The test of arrivals halved its sleep with `arrivalInterval`, so it has the same bounds; it passed 40 of 40 runs.
+
 ## Left as it is
 
 - [B42](bug-B42-protected-copy-judges-each-region.md) after a promotion: the copy equals its source, and a protection never stopped writes of single rows.

@@ -37,6 +37,26 @@ func TestSlowServerNeitherLosesNorReceivesCopies(t *testing.T) {
 	})
 }
 
+func TestRegionWithTwoSlowHoldersGetsASuccessorAfterTheGracePeriod(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 8}, 8, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		holders := f.listFileHolders(f.listRegions()[0])
+		for _, name := range holders[:2] {
+			defer f.injectLatency(latencyFaults["throttle"], name)()
+			f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf(name) == 0 })
+		}
+		time.Sleep(5 * time.Second)
+		require.ElementsMatch(t, holders, f.listFileHolders(f.listRegions()[0]))
+
+		time.Sleep(40 * time.Second) // The grace period of repair, and one interval of its inventories.
+		require.ElementsMatch(t, holders[:2], f.listSlowServers())
+		require.NoError(t, f.client.CheckStop(t.Context(), holders[2]))
+		require.NoError(t, f.StopServer(holders[2]))
+		f.requireRows()
+		require.Zero(t, f.getLeaderCounters().RecoveredRegionCount.Load())
+	})
+}
+
 func TestStopDoesNotWaitForTheCopiesOfAnEvictedServer(t *testing.T) {
 	const regionCount, writtenCount = 6 * 30, 6 * 10
 	runCluster(t, memcluster.Options{ServerCount: 6}, regionCount, func(t *testing.T, f *fixture) {

@@ -29,7 +29,7 @@ type serverInventory struct {
 	storedBytes uint64
 	// isUnavailable is set if the server cannot store new copies.
 	isUnavailable bool
-	// degradedSince is zero unless the server is unavailable.
+	// degradedSince is zero unless the server is unavailable or a slow peer.
 	degradedSince time.Time
 }
 
@@ -63,7 +63,7 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region, serve
 		earlier := previous.servers[server.Id]
 		recordAvailability := func(isImpaired bool) {
 			reported.isUnavailable = !reported.hasAnswered || isImpaired || r.store.isSuspected(server.Id)
-			if !reported.isUnavailable {
+			if !reported.isUnavailable && !r.store.isSlowPeer(server.Id) {
 				return
 			}
 			reported.degradedSince = time.Now()

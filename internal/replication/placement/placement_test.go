@@ -101,6 +101,7 @@ func TestPlaceReplicas(t *testing.T) {
 		{name: "a slow server does not justify its rack", racks: "aabc", states: "...s", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}, violatesRacks: true},
 		{name: "a log segment stays on a slow server", states: ".s..", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}, isLogSegment: true},
 		{name: "a file stays on a slow server", states: ".s..", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}},
+		{name: "a file leaves the second slow server", states: ".ss.", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 4}},
 		{name: "a high disk keeps its copy", states: ".h..", currentIDs: []uint64{1, 2, 3}, expectedIDs: []uint64{1, 2, 3}},
 		{name: "a normal disk precedes a high one", states: "..hh.h", currentIDs: []uint64{1, 2}, expectedIDs: []uint64{1, 2, 5}, isUnderReplicated: true},
 		{name: "a high disk precedes a full one", states: "..ffhf", currentIDs: []uint64{1, 2}, expectedIDs: []uint64{1, 2, 5}, isUnderReplicated: true},

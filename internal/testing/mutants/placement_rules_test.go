@@ -65,6 +65,11 @@ var placementMutants = []mutant{
 		"replication/wal", "OnlyTheFencedWriterHolds",
 	},
 	{
+		"only one slow server keeps its copy of a file",
+		"replication/placement/placement.go", "slices.ContainsFunc(s.members, (*pb.Server).IsDemoted)", "false",
+		"coordinator", "TwoSlowHolders",
+	},
+	{
 		"a slow server keeps its copies",
 		"replication/placement/placement.go", "(!hasCopy || s.request.IsNewFile)", "(!hasCopy || !isLog)",
 		"coordinator", "SlowServerNeitherLosesNorReceivesCopies",
