@@ -1,10 +1,47 @@
 # The main job on the way to 0.6.0
 
-**Result.** At ten times the load, servers and clients together have an eighth of 0.5.0's slow reads, and a quarter of its calm p99s. The servers take a ninth less CPU, against a target of a half. At the brief's load they have a seventh of the slow reads, and the longest read at a crash takes 15 to 17 ms.
+**Result.** At ten times the load, two runs on a calm host had 22% and 4% of the slow reads of 0.5.0's one such run, so the target of a tenth is met in one of them. They had about a quarter of its calm p99s, and under a sixth of its longest read at a crash. The servers take an eighth less CPU, against a target of a half. In a third run, on a contended host, over half of the reads were slow. At the brief's load, an earlier commit had a seventh of the slow reads, and 15 to 17 ms at a crash.
 
-Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC cores. No reply was wrong, no request failed, and no server was fenced falsely. In a run marked *, the host withheld over 20 CPU-seconds. The machine differs between comparisons, and 0.5.0's own slow reads range from 78,000 to 162,000 without that mark, so only figures of one table compare.
+Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC cores. In the completed runs no reply was wrong, no request failed, and no server was fenced falsely. In a run marked *, the host withheld over 20 CPU-seconds. The machine differs between comparisons, and 0.5.0's own slow reads range from 78,000 to 162,000 without that mark, so only figures of one table compare.
 
 ## Ten times the load
+
+`regiondb bench --workload workloads/national-slice.json --tls --sample-final-scan 200`, each side with its own generator and client.
+
+| | 0.5.0 | bd7c8f9c | Target, against 0.5.0's third run |
+| --- | --- | --- | --- |
+| Slow reads of 10 million | Aborted*; 469,958*; 119,044 | 5,275,924*; 25,791; 4,612 | A tenth: met in one run |
+| Slow gets in the crash's second | –; 65,531*; 40,575 | 124,859*; 12,648; 1,570 | |
+| Calm read p99, ms | –; 16.9*; 7.6 | 309*; 2.0; 1.6 | A third: met in two runs |
+| Calm append p99, ms | –; 65*; 40 | 344*; 11.1; 9.9 | A third: met in two runs |
+| Longest read at the crash, ms | –; 596*; 336 | 1,243*; 52; 38 | A quarter: met in two runs |
+| Server CPU for an operation, µs | –; 57.6*; 61.0 | 46.7*; 53.6; 53.6 | Half: missed |
+| Generator CPU for an operation, µs | –; 55*; 52 | 60*; 49; 48 | |
+| Peak resident memory, MiB | –; 8,068*; 8,120 | 5,806*; 6,327; 6,529 | |
+| CPU-seconds withheld in the measured 60 s | –; 1.1; 1.4 | 208; 1.1; 0.5 | |
+| Seconds that the virtual CPUs waited for the host, with the preload | 1,093; 269; 2.6 | 673; 4.3; 1.2 | |
+
+The host was contended during the first three of the six runs, so this is less than three valid pairs. 0.5.0's first run aborted, because a generator sent every request over 250 ms late for 5 s. Its second run's contention may have ended before the measured window. Both of its completed runs were limited by the generators, whose lag had a p99 of 4.8 and 2.8 ms, against 0.35 and 0.32 in the unmarked runs of bd7c8f9c. So the gain is that of servers, clients and generators together.
+
+The five worst seconds, as second: slow gets. The crash is at second 30.
+
+| Run | All slow gets | Worst seconds |
+| --- | --- | --- |
+| 0.5.0, second* | 357,427 | 30: 65,531; 31: 25,213; 10: 10,454; 52: 9,226; 14: 9,140 |
+| 0.5.0, third | 90,482 | 30: 40,575; 34: 7,933; 37: 5,756; 47: 3,516; 44: 2,968 |
+| bd7c8f9c, first* | 4,009,539 | 1: 125,196; 30: 124,859; 26: 124,623; 27: 124,281; 23: 124,064 |
+| bd7c8f9c, second | 19,631 | 30: 12,648; 53: 2,318; 31: 2,254; 45: 1,710; 4: 632 |
+| bd7c8f9c, third | 3,501 | 30: 1,570; 39: 1,515; 36: 149; 29: 141; 4: 85 |
+
+The silent machine and the sections from [the brief's load](#the-briefs-load) on were not measured again at this commit.
+
+## What limits it now
+
+1. **The crash's second** has 45 and 64% of the slow gets of the unmarked runs. What remains there is [the clients' own work](crash-herd.md#a-second-timeline), about 180 µs each, on generator threads that are three quarters busy. The same work puts 100 ms with a silent machine out of reach with these generators.
+2. **One or two calm seconds** with 1,500 to 2,300 slow gets each have most of the rest. They were not traced. Such bursts coincided with collections before, but [a forced collection costs only 18 to 107 slow reads](collections.md#on-an-idle-machine) on a calm host, so a collection alone does not explain them.
+3. **The CPU** is [spread over the kernel, the engine and the log](request-cpu.md), so no single change halves it.
+
+## Ten times the load at 90fa69bf
 
 `regiondb bench --workload workloads/national-slice.json --tls`, each side with its own generator and client.
 
@@ -71,12 +108,6 @@ Four servers with one core each. Five scripts ran side by side on separate cores
 | Longest get at a crash with 8,000 regions a server, six runs, ms | 463 to 696 | 475 to 753 |
 
 The capacity for scans of unflushed rows is 9 to 25% lower, which is not traced. On a busy machine, three of five crashes with 8,000 regions fell back to the reassignment in batches, and took 2.1 to 3.4 s, which [a longer wait](crash-herd.md#a-second-timeline) addresses.
-
-## What limits it now
-
-1. **The crash's second** has over half of the slow reads.
-2. **Collections** cause nearly all calm ones, in bursts of up to 3,500 reads and 40 ms. The largest come 13 to 17 s after the crash.
-3. **The CPU** is [spread over the kernel, the engine and the log](request-cpu.md), so no single change halves it.
 
 ## After sorted file 4, the event loop and the activation
 
