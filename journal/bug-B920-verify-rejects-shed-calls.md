@@ -7,3 +7,4 @@ Status: fixed.
 - **Cause:** The recorder required that the client retries until the deadline. Since the admission queues, a call that cannot meet its deadline is shed earlier, as the manual says. One call in 16 has a timeout under 0.5 s.
 - **Fix:** A shed call counts as a refusal. On a local cluster, a recent fault must still explain it, and any other early `ErrOverloaded` is still a violation.
 - **Test:** `TestShedCallMayFailBeforeItsDeadline`.
+- **A second case:** `TestSeededFaultsBreakNoPromise` failed once on a busy machine, because a scan's timeout of 13 ms ended in a server's queue, before any fault. A timeout needs no fault, so the check was wrong. A shed call is no refusal if its deadline has passed and it lasted under 0.5 s. Test: `TestOnlyAnExpiredShortTimeoutIsNoRefusal`.

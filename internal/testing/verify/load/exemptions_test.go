@@ -92,5 +92,12 @@ func TestOverloadErrorBeforeTheDeadlineIsViolation(t *testing.T) {
 func TestShedCallMayFailBeforeItsDeadline(t *testing.T) {
 	shed := fmt.Errorf("mutate row: %w", errors.Join(rpc.ErrShed, client.ErrOverloaded))
 	require.Equal(t, history.OutcomeUnavailable, classifyError(checkDeadlineError(t.Context(), shed)))
-	require.Equal(t, history.RefusalOverloaded, classifyRefusal(shed), "the checker must still require a fault")
+	require.Equal(t, history.RefusalOverloaded, classifyRefusal(shed, time.Millisecond), "the checker must still require a fault")
+}
+
+func TestOnlyAnExpiredShortTimeoutIsNoRefusal(t *testing.T) {
+	expired := errors.Join(context.DeadlineExceeded, rpc.ErrShed, client.ErrOverloaded)
+	require.Empty(t, classifyRefusal(expired, 13*time.Millisecond))
+	require.Equal(t, history.RefusalOverloaded, classifyRefusal(expired, operationTimeout))
+	require.Equal(t, history.RefusalOverloaded, classifyRefusal(errors.Join(context.DeadlineExceeded, client.ErrOverloaded), 13*time.Millisecond))
 }

@@ -41,7 +41,7 @@ func (r *recorder) recordEvent(kind, detail string) {
 func (r *recorder) recordOperation(operation history.Operation, err error) {
 	operation.Return, operation.Outcome = r.getTime(), classifyError(err)
 	if err != nil {
-		operation.Error, operation.Refusal = err.Error(), classifyRefusal(err)
+		operation.Error, operation.Refusal = err.Error(), classifyRefusal(err, operation.Return-operation.Call)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -111,8 +111,10 @@ func checkDeadlineError(ctx context.Context, err error) error {
 	return err
 }
 
-func classifyRefusal(err error) history.Refusal {
+func classifyRefusal(err error, duration time.Duration) history.Refusal {
 	switch {
+	case duration < maxShortTimeout && rpc.IsShed(err) && errors.Is(err, context.DeadlineExceeded):
+		return "" // One of the short timeouts ended in a server's queue, which needs no fault.
 	case errors.Is(err, client.ErrNoSpace):
 		return history.RefusalNoSpace
 	case errors.Is(err, client.ErrOverloaded):
