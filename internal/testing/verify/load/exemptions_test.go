@@ -96,7 +96,7 @@ func TestShedCallMayFailBeforeItsDeadline(t *testing.T) {
 }
 
 func TestOnlyAnExpiredShortTimeoutIsNoRefusal(t *testing.T) {
-	expired := errors.Join(context.DeadlineExceeded, rpc.ErrShed, client.ErrOverloaded)
+	expired := errors.Join(client.ErrOverloaded, fmt.Errorf("%w; last attempt: %s", context.DeadlineExceeded, rpc.ErrShed.Error()))
 	require.Empty(t, classifyRefusal(expired, 13*time.Millisecond))
 	require.Equal(t, history.RefusalOverloaded, classifyRefusal(expired, operationTimeout))
 	require.Equal(t, history.RefusalOverloaded, classifyRefusal(errors.Join(context.DeadlineExceeded, client.ErrOverloaded), 13*time.Millisecond))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -113,8 +114,9 @@ func checkDeadlineError(ctx context.Context, err error) error {
 
 func classifyRefusal(err error, duration time.Duration) history.Refusal {
 	switch {
-	case duration < maxShortTimeout && rpc.IsShed(err) && errors.Is(err, context.DeadlineExceeded):
-		return "" // One of the short timeouts ended in a server's queue, which needs no fault.
+	case duration < maxShortTimeout && errors.Is(err, context.DeadlineExceeded) && strings.HasSuffix(err.Error(), rpc.ErrShed.Error()):
+		// One of the short timeouts ended in a server's queue, which needs no fault. The client keeps only that attempt's text.
+		return ""
 	case errors.Is(err, client.ErrNoSpace):
 		return history.RefusalNoSpace
 	case errors.Is(err, client.ErrOverloaded):
