@@ -529,6 +529,72 @@ Reading found no fault in the windows and held calls of the client, the outcomes
 
 Power losses, full or damaged disks and wrong clocks under overload; SQL joins, windows and changes of a table's SQL schema; several versions or expiring cells under queries; SQL beside nodes of 0.5.0; Python, Java and Node clients; data beyond memory; thousands of clients; real machines. The balancer split only 25 times, so few faults met such a split.
 
+## The check of 0.6.0 with queries in verify
+
+A model that had written none of the code checked the changes from ab3b0656 to 05fbf1e1. The last recorder of queries was not kept, so this one is part of `verify`. All processes shared about 15 cores of a busy machine, so the times are upper bounds.
+
+### Promises and method
+
+| Promise | Check |
+| --- | --- |
+| P1 to P5, the outcomes of failed writes, resends, feeds and restores | `verify` as before |
+| SQL, `Aggregate`, `CountKeyTimes` and scans by key time read each row once, as a get would have found it | A second table has 20,000 readings and a schema. It gets corrections, deletions and region actions. Each row of twelve kinds of query must be a write that was current during the call. Each count and sum must lie within what those writes allow. |
+| The same with little memory, and through PostgreSQL's protocol | A temporary variant with 192,000 rows and four clients. It refuses page memory at random, and in the runs over TLS sends half of its statements to a gateway of 128 MiB, half of those as cursors. |
+| A write applies at most once, also across splits and under overload | In all but one run over TLS, up to 150 callers of that variant send batches of 200 increments with timeouts of 20 ms to 5 s. Each result must lie between the caller's last one and its count of possible writes. Four times as many callers check gets. |
+| A query returns what PostgreSQL returns, or an error | 54 statements aimed at recursion, rows in `IN` and arrays of percentiles: 36 equal results and 18 errors |
+
+The faults were those of the catalogue, clocks and throttling included. Clusters with TLS got crashes, clean stops, isolation, pauses and 14 s of throttling. The simulation ran with a second table of 2,000 rows; it normally has none, so that its seeds keep their histories.
+
+| Runs of 60 to 120 s | bb5c6cd3 to adf4b1f8 | 2455c333 | 05fbf1e1 |
+| --- | --- | --- | --- |
+| Runs; of those over TLS | 21; 6 | 4; 2 | 3; 1 |
+| Lost writes and wrong answers | 0 | 0 | 0 |
+| Other violations | 3,052 of B922, 16 of B920, 2 slow scans | 0 | 0 |
+| Recorded operations; of those queries | 1,752,569; 18,246 | 307,784; 2,625 | 224,211; 2,291 |
+| Faults; moves, splits and merges | 389; 3,049 | 54; 531 | 55; 401 |
+| Takeovers; evictions, where the logs were counted | 105; 6 | 33; 0 | 21; 0 |
+| Increments under overload: acknowledged; unknown; shed | 4,757,189; 1,597,312; 8,836,074 | 1,700,704; 548,002; 3,556,004 | 927,898; 309,493; 2,412,594 |
+| Rows of the gets beside them | 18,043,236 | 7,602,384 | 2,621,394 |
+| Seeds of the simulation, from 137060 to 137499; failures | 340; 0 | 100; 0 | 30; 0 |
+
+Three of the runs used the Bigtable API, three the race detector, and four were upgrades from 0.5.0. A fifth upgrade, which confirmed B922, is not counted. In the last two columns, no get or write took over 10.4 s. One reverse scan of 192,000 rows under overload reached its timeout of 35 s at the last meter.
+
+**It can fail.** Each broken build ran for 40 s.
+
+| Broken build | Wrong answers |
+| --- | --- |
+| A partition of a query ends after its first page | 168 |
+| A page omits its last gathered rows | 36 |
+| A scan page ignores the corrections of a run | 1 |
+| The fix of W621 is reverted | 0; 4 in 60 s with 192,000 rows |
+
+The standing table is too small to find W621, probably because its files are rewritten too soon after a schema change. That bug keeps its own test.
+
+### Findings
+
+- [B922](bug-B922-earlier-leader-accepts-a-schema.md): a leader of 0.5.0 accepted a schema, whose queries then failed.
+- [B920](bug-B920-verify-rejects-shed-calls.md): `verify` took shed calls for violations.
+- [W980](bug-W980-held-cursor-uses-later-transaction.md), by reading; a review found it too.
+- The two slow scans were a fault of the new check, which limits a whole query to 30 s. They read 192,000 rows in pages of a random size from one row on, and had passed 16 and 94 of 96 meters. Pages now have at least 51 rows.
+- With the race detector, 192,000 rows and overload on shared cores, batches took up to 18 s and scans timed out. No answer was wrong, and the cause was not traced.
+
+Reading found no fault in the activation's waits, the eviction, the shared request ids and their table, the pooled buffers, the event loop, the batches' turns, the row reducer, the corrections in runs, the batched join, the gateway's shedding, or the recovery without a fenced server's records.
+
+### The manual's promises
+
+Against ab3b0656, the rewritten manual had weakened one statement and dropped four. fbcaef70 restores them.
+
+- A minority of the coordinators had cost "only a failover", instead of having no effect.
+- It lacked the 5 s after which a lagging log causes a failover, that a cut-off server's writes are kept, that a continuous backup has every write whatever the clock's steps, and that different rows may share a request id.
+
+It also no longer says that a change's time lies between its call and its reply, that a new table knows no ids of an earlier one with its name, or that the ids which the Go client chooses survive a backward step. Those stay dropped.
+
+Against 5db1249b, one promise is weaker on purpose: after all three processes of a log segment have ended, recovery needs two original disks instead of one. Writes to a region whose ingestion was committing are also listed as waiting without a majority.
+
+### Not covered
+
+Real power losses; TLS together with full disks or wrong clocks; joins of two tables, windows, TTLs and changes of the SQL schema under faults; Python, Java and Node clients; a gateway that sheds reads; S3; data beyond memory; real machines. Few evictions occurred, probably because the throttled server's peers were slow too.
+
 ## Open points of a code review
 
 A review of the changes from d620c62 to 87113dd proved one lasting outage, which 1797362 fixes: a silent connection with 16 expired calls refused every later one. It also raised three points that no test has reproduced, and that are unchanged.
