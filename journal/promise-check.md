@@ -587,7 +587,7 @@ Against ab3b0656, the rewritten manual had weakened one statement and dropped fo
 - A minority of the coordinators had cost "only a failover", instead of having no effect.
 - It lacked the 5 s after which a lagging log causes a failover, that a cut-off server's writes are kept, that a continuous backup has every write whatever the clock's steps, and that different rows may share a request id.
 
-It also no longer says that a change's time lies between its call and its reply, that a new table knows no ids of an earlier one with its name, or that the ids which the Go client chooses survive a backward step. Those stay dropped.
+It also no longer says that a change's time lies between its call and its reply, that a new table knows no ids of an earlier one with its name, or that the ids which the Go client chooses survive a backward step. Those were restored afterwards.
 
 Against 5db1249b, one promise is weaker on purpose: after all three processes of a log segment have ended, recovery needs two original disks instead of one. Writes to a region whose ingestion was committing are also listed as waiting without a majority.
 
