@@ -10,6 +10,13 @@ Two of the seeds 129000 to 129999 fail at 56d0e4c8, and two of 128000 to 128999 
 - **128110:** a merge waits for the 30 s of a full disk, as in H104.
 - **128223:** the [documented refusal](../docs/clocks.md) of a merge after a backward step of the clocks. So is 116163, the only failure among 116000 to 116999 at cd21a5b4.
 
+## Seeds at 05fbf1e1
+
+The seeds 142000 to 142999 pass at 995b9dac. Two of 143000 to 143999 fail at 05fbf1e1, both by a wait.
+
+- **143679:** a merge waits 41 s. That is [H1060](bug-H1060-move-keeps-unreachable-holder.md).
+- **143893:** a flush of the table waits 30.2 s, for as long as the only disk of a second rack is full. That is the limit [H104](bug-H104-full-rack-refuses-writes.md).
+
 ## Seeds at db37ffee
 
 Two of the seeds 115000 to 115999 fail.

@@ -152,7 +152,9 @@ func (p *Planner) listCopysets(ownerID, seed uint64) (copysets [][]uint64) {
 
 // selectReplicas returns a replica set of candidates.
 func (p *Planner) selectReplicas(ownerID uint64, currentIDs []uint64, seed uint64) []uint64 {
-	return p.ring.PlaceReplicas(placement.Request{OwnerID: ownerID, CurrentIDs: currentIDs, IsExcluded: p.IsUnreachable, Seed: seed}).ServerIDs
+	// A move checks each copy that stays, so it would wait for a live server that accepts no connections.
+	isSuspected := func(serverID uint64) bool { return !p.IsUnreachable(serverID) && p.Candidates[serverID].IsUnreachable }
+	return p.ring.PlaceReplicas(placement.Request{OwnerID: ownerID, CurrentIDs: currentIDs, IsExcluded: p.IsUnreachable, IsSuspected: isSuspected, Seed: seed}).ServerIDs
 }
 
 func (p *Planner) appendEligibleServers(servers []*pb.Server, serverIDs []uint64) []*pb.Server {

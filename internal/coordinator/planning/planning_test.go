@@ -197,6 +197,16 @@ func TestMoveCopiesToASlowServerOnlyIfNoOtherExists(t *testing.T) {
 	}
 }
 
+func TestMoveKeepsAServerThatAcceptsNoConnectionsOnlyIfNoOtherExists(t *testing.T) {
+	for serverCount, isNeeded := range map[int]bool{3: true, 4: false} {
+		servers := planningtest.MakeServers(serverCount)
+		servers[2].IsUnreachable = true
+		replicaIDs := planningtest.MakePlanner(servers, nil).SelectCopyset(2, []uint64{1, 2, 3}, 0)
+		require.Len(t, replicaIDs, 3)
+		require.Equal(t, isNeeded, slices.Contains(replicaIDs, servers[2].Id))
+	}
+}
+
 func TestBalancerEvensOutDisksAndThenRests(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const regionCount, regionBytes = 300, 1 << 20
