@@ -20,9 +20,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
@@ -89,6 +91,9 @@ type leader struct {
 // not an error here; the report counts them.
 func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, options Options) (*report.Report, error) {
 	l := &leader{Options: options, cluster: cluster, fleet: generators, dataset: dataset.New(options.Workload)}
+	if l.isRemote {
+		generators.ObservePhase = l.showPhase
+	}
 	if err := l.createTable(ctx); err != nil {
 		return nil, err
 	}
@@ -124,6 +129,18 @@ func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, o
 
 func (l *leader) showEvent(format string, arguments ...any) {
 	l.Observer.ShowEvent(fmt.Sprintf(format, arguments...))
+}
+
+// showPhase shows the long tail of a phase, and the three generators that finished last.
+func (l *leader) showPhase(name string, durations []time.Duration) {
+	indexes := make([]int, len(durations))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(left, right int) int { return cmp.Compare(durations[left], durations[right]) })
+	getSeconds := func(percent int) float64 { return durations[indexes[(len(indexes)*percent-1)/100]].Seconds() }
+	l.showEvent("%s: half of the generators finished in %.1f s, 90%% in %.1f s and all in %.1f s; the last were %v",
+		name, getSeconds(50), getSeconds(90), getSeconds(100), indexes[max(0, len(indexes)-3):])
 }
 
 // createTable uses a fresh name, so that no existing table is ever touched.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/rpc"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,9 @@ type Fleet struct {
 	generators []*rpc.Client
 	// running counts the generators that the fleet started itself.
 	running sync.WaitGroup
+	// ObservePhase, if not nil, gets the time that each generator took for a phase
+	// that loads or scans rows.
+	ObservePhase func(name string, durations []time.Duration)
 }
 
 // GetSize returns the number of generators.
@@ -40,17 +44,22 @@ func callGenerator(ctx context.Context, client *rpc.Client, method string, argum
 // callAll calls every generator and folds the results with accumulate, if not nil.
 func callAll[Result any](ctx context.Context, f *Fleet, method string, argument any, accumulate func(total, other *Result)) (Result, error) {
 	results := make([]Result, len(f.generators))
+	start, durations := time.Now(), make([]time.Duration, len(f.generators))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, client := range f.generators {
 		group.Go(func() error {
 			if err := callGenerator(ctx, client, method, argument, &results[index]); err != nil {
 				return fmt.Errorf("generator %d: %w", index, err)
 			}
+			durations[index] = time.Since(start)
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return *new(Result), err
+	}
+	if f.ObservePhase != nil && (method == "LoadStep" || method == "SendAgingWrites" || method == "VerifyMeters") {
+		f.ObservePhase(method, durations)
 	}
 	for index := 1; index < len(results) && accumulate != nil; index++ {
 		accumulate(&results[0], &results[index])
