@@ -71,15 +71,19 @@ func drawIndexRange(random *rand.Rand, count int) [2]int {
 func (r *readings) runQueries(ctx context.Context, cluster *client.Client, random *rand.Rand) {
 	database := sql.NewDatabase(cluster)
 	for clock.Sleep(ctx, drawPause(random, readingPeriod*r.load.options.ThinkTime)) {
-		if !r.hasSchema.Load() {
-			continue
+		if r.hasSchema.Load() {
+			r.sendQuery(ctx, cluster, database, random, drawPause(random, readingPeriod*r.load.options.ThinkTime))
 		}
-		kind := queryKinds[random.IntN(len(queryKinds))]
-		kind.meters, kind.times = drawIndexRange(random, meterCount), drawIndexRange(random, timeCount)
-		operationCtx, cancel := context.WithTimeout(ctx, operationTimeout)
-		_ = r.recordQuery(operationCtx, cluster, database, kind.name, kind.queryShape, random) // The history holds the error.
-		cancel()
 	}
+}
+
+// sendQuery records a random query, which waits for pause after one of its results.
+func (r *readings) sendQuery(ctx context.Context, cluster *client.Client, database sql.Database, random *rand.Rand, pause time.Duration) {
+	kind := queryKinds[random.IntN(len(queryKinds))]
+	kind.meters, kind.times = drawIndexRange(random, meterCount), drawIndexRange(random, timeCount)
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	_ = r.recordQuery(ctx, cluster, database, kind.name, kind.queryShape, random, pause) // The history holds the error.
 }
 
 // checkAllRows reads the whole table, if it has its schema.
@@ -89,18 +93,18 @@ func (r *readings) checkAllRows(ctx context.Context, cluster *client.Client) err
 	}
 	kind := queryKinds[0]
 	kind.meters, kind.times = [2]int{0, meterCount}, [2]int{0, timeCount}
-	return r.recordQuery(ctx, cluster, nil, kind.name, kind.queryShape, rand.New(rand.NewPCG(0, 0)))
+	return r.recordQuery(ctx, cluster, nil, kind.name, kind.queryShape, rand.New(rand.NewPCG(0, 0)), 0)
 }
 
 // recordQuery returns the error of the call. It records a wrong answer without returning it.
-func (r *readings) recordQuery(ctx context.Context, cluster *client.Client, database sql.Database, name string, shape queryShape, random *rand.Rand) (err error) {
+func (r *readings) recordQuery(ctx context.Context, cluster *client.Client, database sql.Database, name string, shape queryShape, random *rand.Rand, pause time.Duration) (err error) {
 	operation := history.Operation{Kind: history.KindQuery, Client: "readings", Call: r.load.recorder.getTime(), Key: fmt.Sprintf("%s %+v", name, shape)}
 	var results []queryResult
 	// A pause after one result lets regions change in the middle of a query.
 	pauseIndex := random.IntN(1 + random.IntN(meterCount*timeCount/shape.metersPerGroup/shape.timesPerGroup))
 	addResult := func(meter, seconds, rowCount int64, kwh, wh string) {
 		if len(results) == pauseIndex {
-			clock.Sleep(ctx, drawPause(random, readingPeriod*r.load.options.ThinkTime))
+			clock.Sleep(ctx, pause)
 		}
 		groupID := meter*timeCount + max(0, seconds-firstReadingSeconds)/intervalSeconds
 		results = append(results, queryResult{groupID, rowCount, parseScaled(kwh, 1000), parseScaled(wh, 1)})
@@ -128,14 +132,23 @@ func parseScaled(text string, factor float64) int64 {
 	return int64(math.Round(number * factor))
 }
 
-// drawFromClause returns one of several clauses with different plans that select the rows of shape.
+// fromClauses select the same rows by different plans. Their arguments are the table of readings, that of meters, and the first and last meter.
+var fromClauses = []string{
+	`%[1]q WHERE meter_id BETWEEN %[3]d AND %[4]d`,
+	`%[1]q WHERE volts = 230 AND meter_id BETWEEN %[3]d AND %[4]d`,
+	`%[1]q JOIN generate_series(%[3]d, %[4]d) AS meters (id) ON id = meter_id WHERE true`,
+	`%[1]q JOIN %[2]q ON id = meter_id WHERE number BETWEEN %[3]d AND %[4]d`,
+	`%[2]q JOIN %[1]q ON number = meter_id WHERE id BETWEEN %[3]d AND %[4]d`,
+	`%[1]q LEFT JOIN %[2]q ON id = meter_id AND number NOT BETWEEN %[3]d AND %[4]d WHERE id IS NULL`,
+	`%[1]q WHERE EXISTS (SELECT FROM %[2]q WHERE id = meter_id AND number BETWEEN %[3]d AND %[4]d)`,
+	`%[1]q JOIN (SELECT meter_id AS id, time AS start FROM %[1]q) AS other ON id = meter_id AND start = time WHERE id BETWEEN %[3]d AND %[4]d`,
+	`(SELECT *, lag(time) OVER (PARTITION BY meter_id ORDER BY time) AS previous FROM %[1]q WHERE meter_id BETWEEN %[3]d AND %[4]d) AS ordered
+		WHERE coalesce(previous < time, true)`,
+}
+
+// drawFromClause returns a clause that selects the rows of shape.
 func (r *readings) drawFromClause(shape queryShape, random *rand.Rand) string {
-	clause := fmt.Sprintf([]string{
-		`%q WHERE meter_id BETWEEN %d AND %d`,
-		`%q WHERE volts = 230 AND meter_id BETWEEN %d AND %d`,
-		`%q JOIN generate_series(%d, %d) AS meters (id) ON id = meter_id WHERE true`,
-		`%q WHERE EXISTS (SELECT FROM generate_series(%d, %d) AS meters (id) WHERE id = meter_id)`,
-	}[random.IntN(4)], r.tableName, shape.meters[0], shape.meters[1]-1)
+	clause := fmt.Sprintf(fromClauses[random.IntN(len(fromClauses))], r.tableName, r.meterTableName, shape.meters[0], shape.meters[1]-1)
 	if shape.times == [2]int{0, timeCount} {
 		return clause
 	}
@@ -223,6 +236,9 @@ func (r *readings) checkResults(shape queryShape, results []queryResult, callTim
 			result, isReturned := returned[groupID]
 			if shape.timesPerGroup == 1 && !slices.Contains(values, result.kwhSum) {
 				return fmt.Errorf("%w: row %s has the value %d, expected one of %v, where 0 is absent", errWrongAnswer, formatReadingKey(int(groupID)), result.kwhSum, values)
+			}
+			if shape.timesPerGroup == 1 && !isReturned && !slices.Contains(values[1:], 0) {
+				r.recordExpiry(meter*timeCount+timeIndex, returnTime)
 			}
 			sum, lowest, highest := expected[groupID], slices.Min(values), slices.Max(values)
 			expected[groupID] = bounds{sum.minCount + min(lowest, 1), sum.maxCount + min(highest, 1), sum.minSum + lowest, sum.maxSum + highest}

@@ -10,10 +10,10 @@ func TestQueryResultsAreCheckedAgainstWrites(t *testing.T) {
 	// The query lasts from 10 to 20. Row 0 was overwritten before it, row 1 is overwritten during it,
 	// row 2 has a deletion with an unknown outcome, and row 3 is inserted after it.
 	r := &readings{}
-	r.writes[0] = []readingWrite{{100, 1, 2}, {101, 3, 4}}
-	r.writes[1] = []readingWrite{{2000, 1, 2}, {2001, 9, 15}}
-	r.writes[2] = []readingWrite{{30, 1, 2}, {0, 3, notAcknowledged}}
-	r.writes[3] = []readingWrite{{}, {400, 21, 22}}
+	r.writes[0] = []readingWrite{{100, 1, 2, false}, {101, 3, 4, false}}
+	r.writes[1] = []readingWrite{{2000, 1, 2, false}, {2001, 9, 15, false}}
+	r.writes[2] = []readingWrite{{30, 1, 2, false}, {0, 3, notAcknowledged, false}}
+	r.writes[3] = []readingWrite{{}, {400, 21, 22, false}}
 	rows := queryShape{meters: [2]int{0, 1}, times: [2]int{0, 4}, metersPerGroup: 1, timesPerGroup: 1, order: 1}
 	total, latest := rows, rows
 	total.timesPerGroup, latest.isLatestOnly = timeCount, true
@@ -48,4 +48,16 @@ func TestQueryResultsAreCheckedAgainstWrites(t *testing.T) {
 			require.ErrorIs(t, err, errWrongAnswer, name)
 		}
 	}
+}
+
+func TestExpiryIsNeitherEarlyNorLateNorUndone(t *testing.T) {
+	r := &readings{}
+	r.writes[0] = []readingWrite{{100, 1, 2, false}, {0, 10, 20, true}}
+	shape, present := queryShape{meters: [2]int{0, 1}, times: [2]int{0, 1}, metersPerGroup: 1, timesPerGroup: 1}, []queryResult{{0, 1, 100, 100}}
+	require.ErrorIs(t, r.checkResults(shape, nil, 8, 9), errWrongAnswer)
+	require.ErrorIs(t, r.checkResults(shape, present, 21, 22), errWrongAnswer)
+	require.NoError(t, r.checkResults(shape, present, 15, 16))
+	require.NoError(t, r.checkResults(shape, nil, 12, 14))
+	require.NoError(t, r.checkResults(shape, present, 13, 16))
+	require.ErrorIs(t, r.checkResults(shape, present, 15, 16), errWrongAnswer)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
@@ -29,6 +30,11 @@ const (
 	maxRunLength = 150
 	// readingPeriod is the mean pause of a writer or reader of readings, in think times.
 	readingPeriod = 4
+	// The family's TTL varies from tableTTL to maxExtraTTL above it. A write of expiring cells is dated
+	// so that they reach tableTTL within maxLifetime. docs/data-model.md allows them maxExpiryDelay more.
+	maxExtraTTL, maxLifetime, maxExpiryDelay = 2 * time.Second, 4 * time.Second, time.Second
+	// schemaChangePeriod is the mean pause between changes of the TTL, in think times.
+	schemaChangePeriod = 100
 	// notAcknowledged is the return time of a write that may still apply.
 	notAcknowledged = time.Duration(math.MaxInt64)
 )
@@ -38,24 +44,37 @@ var readingSchema = client.TableSchema{
 	Columns: "meter_id bigint, time timestamptz, kwh numeric, wh bigint, volts bigint",
 }
 
+// meterSchema is that of the table which queries join. Its rows never change, and number equals id.
+var meterSchema = client.TableSchema{Key: "{id:4}", Family: readingFamily, Columns: "id bigint, number bigint"}
+
 // A readingWrite sets a row's value in Wh. The value 0 deletes the row.
 type readingWrite struct {
 	value                int64
 	callTime, returnTime time.Duration
+	// isExpiry marks the expiry of the previous write, as a deletion between its earliest and latest time.
+	isExpiry bool
 }
+
+// A runKind says what writeRun does to its rows.
+type runKind int
+
+const (
+	runCorrection runKind = iota
+	runDeletion
+	runExpiring
+)
 
 // readings is a second table, which has a schema, and the writes that each of its rows may show.
 //
 // Invariants:
-//   - A row has one writer, which sends nothing after an unknown outcome. So only its last write can be unacknowledged.
+//   - A row has one writer, which sends nothing after an unknown outcome. So only its last write, with its expiry, can be unacknowledged.
 //   - A write that is known not to have applied is removed.
 type readings struct {
-	load        *Load
-	tableName   string
-	regionCount atomic.Int32
-	hasSchema   atomic.Bool
-	mutex       sync.Mutex
-	writes      [meterCount * timeCount][]readingWrite
+	load                      *Load
+	tableName, meterTableName string
+	hasSchema                 atomic.Bool
+	mutex                     sync.Mutex
+	writes                    [meterCount * timeCount][]readingWrite
 }
 
 func getReadingSeconds(timeIndex int) int64 {
@@ -68,28 +87,37 @@ func formatReadingKey(index int) []byte {
 
 // startReadings fills the table, and starts two clients that each write half of its meters and query all.
 func (l *Load) startReadings(ctx context.Context, forkRandom func() *rand.Rand) error {
-	r := &readings{load: l, tableName: l.options.Table + "-readings"}
-	spec := client.TableSpec{Name: r.tableName, Families: []client.Family{{Name: readingFamily, MaxVersions: int(1 + l.options.Seed%2)}}}
+	r := &readings{load: l, tableName: l.options.Table + "-readings", meterTableName: l.options.Table + "-meters"}
+	family := client.Family{Name: readingFamily, MaxVersions: int(1 + l.options.Seed%2), TTL: tableTTL}
 	var keys []string
 	for index := range r.writes {
 		keys, r.writes[index] = append(keys, string(formatReadingKey(index))), []readingWrite{{}}
 	}
-	if err := l.administrator.CreateTable(ctx, spec); err != nil {
-		return err
+	for _, name := range []string{r.tableName, r.meterTableName} {
+		if err := l.administrator.CreateTable(ctx, client.TableSpec{Name: name, Families: []client.Family{family}}); err != nil {
+			return err
+		}
 	}
-	table := l.administrator.Table(r.tableName)
+	table, meterTable := l.administrator.Table(r.tableName), l.administrator.Table(r.meterTableName)
+	var meterKeys []string
 	for meter := range meterCount {
-		if err := r.writeRun(ctx, table, meter*timeCount, timeCount, false); err != nil {
+		meterKeys = append(meterKeys, fmt.Sprintf("%04d", meter))
+		_, err := meterTable.Mutate(ctx, client.NewMutation([]byte(meterKeys[meter])).Set(readingFamily, "number", fmt.Append(nil, meter)))
+		if err := errors.Join(err, r.writeRun(ctx, table, meter*timeCount, timeCount, runCorrection, 0)); err != nil {
 			return fmt.Errorf("preload table %s: %w", r.tableName, err)
 		}
 	}
 	l.readings = r
-	l.tasks.Go(func() {
-		// It is refused until an upgrade is finalized.
-		r.hasSchema.Store(l.retryTableOperation(ctx, func(ctx context.Context) error { return table.SetSchema(ctx, readingSchema) }) == nil)
+	schemaRandom, actionRandom, meterRandom := forkRandom(), forkRandom(), forkRandom()
+	l.regionActions.Go(func() {
+		// A schema is refused until an upgrade is finalized.
+		r.hasSchema.Store(l.retryTableOperation(ctx, func(ctx context.Context) error {
+			return errors.Join(table.SetSchema(ctx, readingSchema), meterTable.SetSchema(ctx, meterSchema))
+		}) == nil)
+		r.runSchemaChanges(ctx, table, family, schemaRandom)
 	})
-	actionRandom := forkRandom()
-	l.regionActions.Go(func() { l.runRegionActions(ctx, actionRandom, table, keys, &r.regionCount) })
+	l.regionActions.Go(func() { l.runRegionActions(ctx, actionRandom, table, keys, new(atomic.Int32)) })
+	l.regionActions.Go(func() { l.runRegionActions(ctx, meterRandom, meterTable, meterKeys, new(atomic.Int32)) })
 	for clientIndex := range 2 {
 		config, writerRandom, readerRandom := l.options.Client, forkRandom(), forkRandom()
 		if hasLossyNetwork(clientIndex) {
@@ -110,6 +138,27 @@ func (l *Load) startReadings(ctx context.Context, forkRandom func() *rand.Rand) 
 	return nil
 }
 
+// runSchemaChanges alters the TTL of family, and sends queries without a pause meanwhile. Only until
+// the compaction that follows does a read merge the earlier files under the earlier limits.
+func (r *readings) runSchemaChanges(ctx context.Context, table *client.Table, family client.Family, random *rand.Rand) {
+	database := sql.NewDatabase(r.load.administrator)
+	for clock.Sleep(ctx, drawPause(random, schemaChangePeriod*r.load.options.ThinkTime)) {
+		family.TTL = tableTTL + drawPause(random, maxExtraTTL/2).Truncate(time.Millisecond)
+		queryCtx, endQueries := context.WithCancel(ctx)
+		var change sync.WaitGroup
+		change.Go(func() {
+			defer endQueries()
+			r.load.runRegionAction("alter", r.tableName, func(ctx context.Context) error {
+				return table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{family}})
+			})
+		})
+		for clock.Sleep(queryCtx, time.Millisecond) {
+			r.sendQuery(ctx, r.load.administrator, database, random, 0)
+		}
+		change.Wait()
+	}
+}
+
 func (r *readings) runWrites(ctx context.Context, table *client.Table, meterParity int, random *rand.Rand) {
 	for clock.Sleep(ctx, drawPause(random, readingPeriod*r.load.options.ThinkTime)) {
 		meter, rowCount := 2*random.IntN(meterCount/2)+meterParity, 1+random.IntN(1+random.IntN(maxRunLength))
@@ -117,7 +166,11 @@ func (r *readings) runWrites(ctx context.Context, table *client.Table, meterPari
 			rowCount = 1
 		}
 		operationCtx, cancel := context.WithTimeout(ctx, operationTimeout)
-		err := r.writeRun(operationCtx, table, meter*timeCount+random.IntN(timeCount-rowCount+1), rowCount, random.IntN(8) == 0)
+		kind := runKind(max(0, random.IntN(8)-5))
+		if kind == runExpiring && r.load.options.HasClockSkew {
+			kind = runCorrection
+		}
+		err := r.writeRun(operationCtx, table, meter*timeCount+random.IntN(timeCount-rowCount+1), rowCount, kind, drawPause(random, maxLifetime/2))
 		if classifyError(err) == history.OutcomeError {
 			r.load.RecordFailure("readings", err)
 		}
@@ -126,29 +179,41 @@ func (r *readings) runWrites(ctx context.Context, table *client.Table, meterPari
 }
 
 // writeRun deletes or sets rowCount adjacent rows, unless one has an unknown outcome. Every second correction omits the cell volts.
-func (r *readings) writeRun(ctx context.Context, table *client.Table, firstIndex, rowCount int, isDeletion bool) (err error) {
+// Only runExpiring uses lifetime.
+func (r *readings) writeRun(ctx context.Context, table *client.Table, firstIndex, rowCount int, kind runKind, lifetime time.Duration) (err error) {
 	rows := r.writes[firstIndex : firstIndex+rowCount]
+	r.mutex.Lock()
 	if slices.ContainsFunc(rows, func(writes []readingWrite) bool { return writes[len(writes)-1].returnTime == notAcknowledged }) {
+		r.mutex.Unlock()
 		return nil
 	}
-	mutations := make([]*client.Mutation, rowCount)
-	r.mutex.Lock()
+	mutations, previousLengths := make([]*client.Mutation, rowCount), make([]int, rowCount)
+	callTime, timestamp := r.load.recorder.getTime(), r.load.getTimestamp(tableTTL-lifetime)
+	clockError := r.load.options.ClockError + r.load.clusterClock.uncertainty
 	for offset, writes := range rows {
 		mutation, value := client.NewMutation(formatReadingKey(firstIndex+offset)), int64(0)
-		if isDeletion {
-			mutation.DeleteRow()
-		} else {
+		setCell := func(qualifier string, value []byte) { mutation.Set(readingFamily, qualifier, value) }
+		if kind != runCorrection {
+			mutation.DeleteRow().AllowExpiredCells()
+			setCell = func(qualifier string, value []byte) { mutation.SetAt(readingFamily, qualifier, timestamp, value) }
+		}
+		if kind != runDeletion {
 			value = int64(1+(firstIndex+offset)%97)*valueStep + int64(len(writes))
-			mutation.Set(readingFamily, "kwh", fmt.Appendf(nil, "%d.%03d", value/1000, value%1000)).Set(readingFamily, "wh", strconv.AppendInt(nil, value, 10))
-			if writes[len(writes)-1].value == 0 || value%2 == 0 {
-				mutation.Set(readingFamily, "volts", []byte("230"))
+			setCell("kwh", fmt.Appendf(nil, "%d.%03d", value/1000, value%1000))
+			setCell("wh", strconv.AppendInt(nil, value, 10))
+			if writes[len(writes)-1].value == 0 || value%2 == 0 || kind == runExpiring {
+				setCell("volts", []byte("230"))
 			}
 		}
-		mutations[offset], rows[offset] = mutation, append(writes, readingWrite{value, r.load.recorder.getTime(), notAcknowledged})
+		mutations[offset], previousLengths[offset] = mutation, len(writes)
+		rows[offset] = append(writes, readingWrite{value: value, callTime: callTime, returnTime: notAcknowledged})
+		if kind == runExpiring {
+			rows[offset] = append(rows[offset], readingWrite{callTime: callTime + max(0, lifetime-clockError), returnTime: notAcknowledged, isExpiry: true})
+		}
 	}
 	r.mutex.Unlock()
 	var results []client.BatchResult
-	if isDeletion && rowCount%2 == 0 {
+	if kind == runDeletion && rowCount%2 == 0 {
 		err = table.DeleteRange(ctx, client.Range{Start: formatReadingKey(firstIndex), End: formatReadingKey(firstIndex + rowCount)})
 		results = slices.Repeat([]client.BatchResult{{Err: err}}, rowCount)
 	} else {
@@ -157,10 +222,13 @@ func (r *readings) writeRun(ctx context.Context, table *client.Table, firstIndex
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for offset, result := range results {
-		if last := len(rows[offset]) - 1; result.Err == nil {
-			rows[offset][last].returnTime = r.load.recorder.getTime()
+		if added := rows[offset][previousLengths[offset]:]; result.Err == nil {
+			added[0].returnTime = r.load.recorder.getTime()
+			if kind == runExpiring {
+				added[1].returnTime = max(added[0].returnTime, callTime+lifetime+maxExtraTTL+maxExpiryDelay+clockError)
+			}
 		} else if !errors.Is(result.Err, client.ErrOutcomeUnknown) {
-			rows[offset] = rows[offset][:last]
+			rows[offset] = rows[offset][:previousLengths[offset]]
 		}
 	}
 	return err
@@ -177,4 +245,12 @@ func (r *readings) appendPossibleValues(values []int64, index int, callTime, ret
 		}
 	}
 	return values
+}
+
+// recordExpiry follows a query that omitted row index, and whose possible values had one deletion. If that
+// is the expiry of the row's last write, then no query after returnTime may return that write. The caller holds mutex.
+func (r *readings) recordExpiry(index int, returnTime time.Duration) {
+	if last := &r.writes[index][len(r.writes[index])-1]; last.isExpiry && last.callTime <= returnTime && last.returnTime != notAcknowledged {
+		last.returnTime = min(last.returnTime, returnTime)
+	}
 }
