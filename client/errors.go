@@ -89,7 +89,9 @@ func convertPermanentError(err error) error {
 // lastErr, which may be nil.
 func newContextError(ctx context.Context, lastErr error) error {
 	err := ctx.Err()
-	if lastErr != nil && !errors.Is(lastErr, err) {
+	if rpc.IsShed(lastErr) { // The call is shed, whether that reply precedes or follows the deadline.
+		err = fmt.Errorf("%w; last attempt: %w", err, lastErr)
+	} else if lastErr != nil && !errors.Is(lastErr, err) {
 		err = fmt.Errorf("%w; last attempt: %s", err, lastErr.Error())
 	} else if lastErr != nil {
 		err = lastErr

@@ -29,3 +29,13 @@ func TestTimeoutDuringASlowRefusalMatchesErrOverloaded(t *testing.T) {
 		time.Sleep(refusalDelay)
 	})
 }
+
+func TestCallStaysShedWhenTheRefusalFollowsItsDeadline(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	err := newContextError(ctx, rpc.ErrShed)
+	require.ErrorIs(t, err, ErrOverloaded)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.True(t, rpc.IsShed(err))
+	require.False(t, rpc.IsShed(newContextError(ctx, rpc.Errorf(rpc.CodeOverloaded, "the memtables are full"))))
+}

@@ -68,35 +68,44 @@ func TestRegionActionThatHangsAtTheEndOfARunIsViolation(t *testing.T) {
 	}
 }
 
-// overloadedStore refuses each get after delay.
+// overloadedStore refuses each get with err after delay.
 type overloadedStore struct {
 	Store
 	delay time.Duration
+	err   error
 }
 
 func (s overloadedStore) GetRows(context.Context, []string) ([]history.Row, error) {
 	time.Sleep(s.delay)
-	return nil, client.ErrOverloaded
+	return nil, s.err
 }
 
-func TestOverloadErrorBeforeTheDeadlineIsViolation(t *testing.T) {
-	for delay, expectedCount := range map[time.Duration]int{time.Millisecond: 1, 2 * time.Second: 0} {
-		require.Equal(t, expectedCount, countViolationsUnderMaskedFault(t, func(ctx context.Context, calls *recorder) {
-			ctx, cancel := context.WithTimeout(ctx, time.Second)
+func TestOverloadErrorBeforeTheDeadlineNeedsAWaitInASheddingQueue(t *testing.T) {
+	shed := errors.Join(rpc.ErrShed, client.ErrOverloaded)
+	for _, testCase := range []struct {
+		err            error
+		delay, timeout time.Duration
+		expectedCount  int
+	}{
+		{client.ErrOverloaded, time.Millisecond, time.Second, 1},
+		{client.ErrOverloaded, time.Second - 1, time.Second, 1},
+		{client.ErrOverloaded, 2 * time.Second, time.Second, 0},
+		{shed, time.Second/4 - 1, time.Second, 1},
+		{shed, time.Second / 4, time.Second, 0},
+		{shed, sheddingWait - 1, operationTimeout, 1},
+		{shed, sheddingWait, operationTimeout, 0},
+	} {
+		require.Equal(t, testCase.expectedCount, countViolationsUnderMaskedFault(t, func(ctx context.Context, calls *recorder) {
+			ctx, cancel := context.WithTimeout(ctx, testCase.timeout)
 			defer cancel()
-			_ = session{calls, overloadedStore{delay: delay}, "worker"}.readRows(ctx, "row") // The history holds the error.
-		}), "delay=%v", delay)
+			_ = session{calls, overloadedStore{delay: testCase.delay, err: testCase.err}, "worker"}.readRows(ctx, "row") // The history holds the error.
+		}), "%+v", testCase)
 	}
-}
-
-func TestShedCallMayFailBeforeItsDeadline(t *testing.T) {
-	shed := fmt.Errorf("mutate row: %w", errors.Join(rpc.ErrShed, client.ErrOverloaded))
-	require.Equal(t, history.OutcomeUnavailable, classifyError(checkDeadlineError(t.Context(), shed)))
 	require.Equal(t, history.RefusalOverloaded, classifyRefusal(shed, time.Millisecond), "the checker must still require a fault")
 }
 
 func TestOnlyAnExpiredShortTimeoutIsNoRefusal(t *testing.T) {
-	expired := errors.Join(client.ErrOverloaded, fmt.Errorf("%w; last attempt: %s", context.DeadlineExceeded, rpc.ErrShed.Error()))
+	expired := errors.Join(client.ErrOverloaded, context.DeadlineExceeded, rpc.ErrShed)
 	require.Empty(t, classifyRefusal(expired, 13*time.Millisecond))
 	require.Equal(t, history.RefusalOverloaded, classifyRefusal(expired, operationTimeout))
 	require.Equal(t, history.RefusalOverloaded, classifyRefusal(errors.Join(context.DeadlineExceeded, client.ErrOverloaded), 13*time.Millisecond))

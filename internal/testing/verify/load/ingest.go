@@ -80,7 +80,7 @@ func (w *worker) ingestRows(ctx context.Context, table *client.Table, writes []W
 		}
 	}
 	run.OnCommit = func(endKey []byte, _ int) { recordWrites(endKey, nil) }
-	recordWrites(nil, checkDeadlineError(ctx, table.Ingest(ctx, run)))
+	recordWrites(nil, w.checkDeadlineError(ctx, call, table.Ingest(ctx, run)))
 }
 
 // drawIngestedForm sends some replacements as a wide row that spans two steps.

@@ -115,7 +115,7 @@ func (r *readings) recordQuery(ctx context.Context, cluster *client.Client, data
 	} else {
 		err = callTable(ctx, cluster.Table(r.tableName), name, shape, minPageRows*random.IntN(20), addResult)
 	}
-	verdict := checkDeadlineError(ctx, err)
+	verdict := r.load.recorder.checkDeadlineError(ctx, operation.Call, err)
 	if err == nil {
 		verdict = r.checkResults(shape, results, operation.Call, r.load.recorder.getTime())
 	}

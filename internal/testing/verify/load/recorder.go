@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -13,8 +12,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
-// recentKeyCount is the number of acknowledged writes whose keys are remembered.
-const recentKeyCount = 64
+const (
+	// recentKeyCount is the number of acknowledged writes whose keys are remembered.
+	recentKeyCount = 64
+	// A queue sheds a call only after sheddingWait, or a quarter of its timeout; see docs/operations.md.
+	sheddingWait = 500 * time.Millisecond
+)
 
 // errDroppedFamily marks the refusal of a write with NamesUnusedFamily.
 var errDroppedFamily = errors.New("family is dropped")
@@ -104,9 +107,12 @@ func classifyError(err error) history.Outcome {
 }
 
 // checkDeadlineError returns err, or an unexpected error if err is ErrOverloaded although ctx has not ended. The client
-// promises to retry an overloaded server until the deadline, unless a queue has shed the call because it cannot meet that.
-func checkDeadlineError(ctx context.Context, err error) error {
-	if ctx.Err() == nil && errors.Is(err, client.ErrOverloaded) && !rpc.IsShed(err) {
+// promises to retry an overloaded server until the deadline, unless the call has waited in a queue that sheds load.
+func (r *recorder) checkDeadlineError(ctx context.Context, callTime time.Duration, err error) error {
+	duration := r.getTime() - callTime
+	deadline, hasDeadline := ctx.Deadline()
+	mayBeShed := duration >= sheddingWait || hasDeadline && 3*duration >= time.Until(deadline)
+	if ctx.Err() == nil && errors.Is(err, client.ErrOverloaded) && (!rpc.IsShed(err) || !mayBeShed) {
 		return fmt.Errorf("ErrOverloaded before the deadline of the call: %s", err.Error())
 	}
 	return err
@@ -114,9 +120,8 @@ func checkDeadlineError(ctx context.Context, err error) error {
 
 func classifyRefusal(err error, duration time.Duration) history.Refusal {
 	switch {
-	case duration < maxShortTimeout && errors.Is(err, context.DeadlineExceeded) && strings.HasSuffix(err.Error(), rpc.ErrShed.Error()):
-		// One of the short timeouts ended in a server's queue, which needs no fault. The client keeps only that attempt's text.
-		return ""
+	case duration < maxShortTimeout && errors.Is(err, context.DeadlineExceeded) && rpc.IsShed(err):
+		return "" // One of the short timeouts ended in a queue, which needs no fault.
 	case errors.Is(err, client.ErrNoSpace):
 		return history.RefusalNoSpace
 	case errors.Is(err, client.ErrOverloaded):
@@ -140,7 +145,7 @@ func (s session) readRows(ctx context.Context, keys ...string) error {
 		if err == nil {
 			operation.Row = rows[index]
 		}
-		s.recordOperation(operation, checkDeadlineError(ctx, err))
+		s.recordOperation(operation, s.checkDeadlineError(ctx, operation.Call, err))
 	}
 	return err
 }
@@ -156,7 +161,7 @@ func (s session) writeRows(ctx context.Context, writes ...Write) (err error) {
 		if reply.IsOrdered {
 			operation.BatchIndex = index + 1
 		}
-		s.recordOperation(operation, checkDeadlineError(ctx, reply.Err))
+		s.recordOperation(operation, s.checkDeadlineError(ctx, operation.Call, reply.Err))
 		if err == nil {
 			err = reply.Err
 		}
@@ -167,7 +172,7 @@ func (s session) writeRows(ctx context.Context, writes ...Write) (err error) {
 func (s session) deleteRange(ctx context.Context, keys history.Range) error {
 	operation := history.Operation{Kind: history.KindDeleteRange, Client: s.name, Call: s.getTime(), Range: keys}
 	err := s.store.DeleteRange(ctx, keys)
-	s.recordOperation(operation, checkDeadlineError(ctx, err))
+	s.recordOperation(operation, s.checkDeadlineError(ctx, operation.Call, err))
 	return err
 }
 
@@ -178,6 +183,6 @@ func (s session) scanRange(ctx context.Context, keys history.Range, rowDelay tim
 		operation.Rows = append(operation.Rows, history.ScannedRow{Key: key, Row: row, Time: s.getTime()})
 		time.Sleep(rowDelay)
 	})
-	s.recordOperation(operation, checkDeadlineError(ctx, err))
+	s.recordOperation(operation, s.checkDeadlineError(ctx, operation.Call, err))
 	return err
 }

@@ -52,7 +52,7 @@ func (l *Load) runRegionAction(action, detail string, call func(context.Context)
 	ctx, cancel := context.WithTimeout(l.regionActionCtx, regionActionTimeout)
 	defer cancel()
 	operation := history.Operation{Kind: history.KindRegionAction, Client: action, Call: l.recorder.getTime(), Key: detail}
-	err := checkDeadlineError(ctx, call(ctx))
+	err := l.recorder.checkDeadlineError(ctx, operation.Call, call(ctx))
 	if err == nil {
 		l.RecordEvent(action, detail)
 	} else {
