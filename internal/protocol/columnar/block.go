@@ -15,7 +15,7 @@ const (
 	MaxDeltaBytes = 24 << 10
 )
 
-// The state of a row is its row.Flags and these. A row with neither is plain: it has cells, one
+// The state of a row is its row.Flags and these. A row with none of these is plain: it has cells, one
 // version of each column and no tombstone.
 const (
 	// StateOpaque marks a row that is stored whole, and is absent from every column. Only a
@@ -23,6 +23,8 @@ const (
 	StateOpaque = 0x10
 	// StateEmpty marks a row with neither cells nor column tombstones, such as a row tombstone.
 	StateEmpty = 0x20
+	// StateHasTombstones marks a row that would be plain without its column tombstones.
+	StateHasTombstones = 0x40
 
 	storedFlags = row.Complete | row.MultiVersion | row.MultiTimestamp
 )
@@ -47,6 +49,7 @@ type Block struct {
 	namedCount int
 	states     packedVector
 	timestamps vector
+	// opaqueRows has the tombstones of a row with StateHasTombstones too.
 	opaqueRows values
 	// ticks is empty, or has those of the rows from tickStart on.
 	ticks     []int64
@@ -54,7 +57,7 @@ type Block struct {
 	value     []byte
 }
 
-// Column is one column of the plain rows of a block.
+// Column is one column of the rows of a block that have HasColumnCells.
 type Column struct {
 	row.Column
 	values
@@ -69,8 +72,8 @@ func (b *Block) Reset(data []byte) error {
 	var input sectionReader
 	input.resetInput(data)
 	b.readHeader(&input, MaxRowCount)
-	b.MinTimestamp, b.ticks = int64(input.readUvarint()), b.ticks[:0]
-	b.MaxTimestamp = b.MinTimestamp + int64(input.readUvarint())
+	b.MinTimestamp, b.ticks = int64(input.readNumber()), b.ticks[:0]
+	b.MaxTimestamp = b.MinTimestamp + int64(input.readNumber())
 	b.DeltaBytes, b.Generation = input.readCount(1, b.count*MaxDeltaBytes), b.Generation+1
 	b.states.readHeader(&input, b.count, plainVectorFlags)
 	b.timestamps.readHeader(&input, b.count, 0)
@@ -85,7 +88,7 @@ func (b *Block) Reset(data []byte) error {
 		if column.readHeader(&input, b.count, codes, 0)&hasOffsets != 0 {
 			column.offsets.readHeader(&input, b.count, plainVectorFlags)
 		} else {
-			column.offsets = *offsets
+			column.offsets.setVector(offsets)
 		}
 		codes, offsets = &column.codes, &column.offsets
 	}
@@ -133,7 +136,7 @@ func (b *Block) CountTombstones() (rowCount int, hasCells bool) {
 	var states [MaxRowCount]int64
 	b.DecodeStates(0, states[:b.count])
 	for index, state := range states[:b.count] {
-		hasRowCells, hasTombstones := IsPlainState(state), false
+		hasRowCells, hasTombstones := HasColumnCells(state), state&StateHasTombstones != 0
 		if state&StateOpaque != 0 {
 			_, tombstones, data := b.getOpaqueRow(index)
 			hasRowCells, hasTombstones = len(data) > 0, len(tombstones) > 0
@@ -165,7 +168,11 @@ func (b *Block) DecodeStates(start int, output []int64) {
 }
 
 // IsPlainState reports whether a row with state is plain.
-func IsPlainState(state int64) bool { return state&(StateOpaque|StateEmpty) == 0 }
+func IsPlainState(state int64) bool { return state&(StateOpaque|StateEmpty|StateHasTombstones) == 0 }
+
+// HasColumnCells reports whether a row with state has cells, and has all in the Columns. It
+// reads as a plain row does if no older source has its key, so that its tombstones hide nothing.
+func HasColumnCells(state int64) bool { return state&(StateOpaque|StateEmpty) == 0 }
 
 // HasUniformState reports whether all rows are known to have the same state.
 func (b *Block) HasUniformState() bool { return b.states.isConstant() }

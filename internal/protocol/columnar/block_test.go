@@ -72,7 +72,7 @@ func checkVectors(fail failFunction, block *columnar.Block, deltas []row.Delta, 
 		if key := block.GetRun(runIndex).Format.AppendSuffix(block.AppendPrefix(nil, runIndex), uint64(numbers[index-start])); !bytes.Equal(key, expected.Key) {
 			fail("run %d gives key %q, expected %q", runIndex, key, expected.Key)
 		}
-		if !columnar.IsPlainState(decoder.GetState(index)) {
+		if !columnar.HasColumnCells(decoder.GetState(index)) {
 			continue
 		}
 		record, layout := decoder.AppendRecord(nil, index), block.AppendLayout(nil, decoder.GetColumnSet(index))

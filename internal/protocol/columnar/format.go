@@ -47,17 +47,21 @@ type Format struct {
 	MinScale uint8
 }
 
-func (f *Format) readHeader(input *sectionReader, kind Kind) {
-	*f = Format{Kind: kind}
-	switch kind {
+// readHeader takes a byte whose low bits are the Kind, which it returns, and the parameters.
+func (f *Format) readHeader(input *sectionReader) (first byte) {
+	word := input.readWord(1)
+	switch *f = (Format{Kind: Kind(word & kindMask)}); f.Kind {
 	case KindInteger:
-		f.Length = uint8(input.readCount(1, 8))
+		f.Length, input.headerOffset = uint8(word>>8), input.headerOffset+1
+		input.require(f.Length-1 < 8)
 	case KindDecimal:
-		f.Length, f.Scale, f.MinScale = input.readByte(), input.readByte(), input.readByte()
+		f.Length, f.Scale, f.MinScale, input.headerOffset = uint8(word>>8), uint8(word>>16), uint8(word>>24), input.headerOffset+3
 		input.require(f.Length > 0 && int(f.Length)+int(f.Scale) <= maxDigitCount && f.MinScale <= f.Scale)
 	case KindFloat:
-		f.Scale = uint8(input.readCount(0, maxDigitCount))
+		f.Scale, input.headerOffset = uint8(word>>8), input.headerOffset+1
+		input.require(f.Scale <= maxDigitCount)
 	}
+	return byte(word)
 }
 
 func (f Format) writeHeader(output *sectionWriter) {

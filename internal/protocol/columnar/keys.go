@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MaxRunCount bounds the runs of a Keys.
-	MaxRunCount = 1 << 16
+	// MaxRunCount bounds the runs of a Keys, and with them the elements of a vector. An index has at most 15 bits.
+	MaxRunCount = 1<<15 - 1
 	maxKeyCount = 1 << 30
 )
 
@@ -60,8 +60,8 @@ func (k *Keys) Reset(data []byte) error {
 func (k *Keys) readHeader(input *sectionReader, maxCount int) {
 	k.data, k.run.End, k.count = input.data, 0, input.readCount(1, maxCount)
 	k.runCount, k.sharedPrefix = input.readCount(1, min(k.count, MaxRunCount)), input.readBytes()
-	k.origin, k.unit = input.readUvarint(), input.readUvarint()
-	k.isTickRelative = input.readByte() != 0
+	k.origin, k.unit = input.readNumber(), input.readNumber()
+	k.isTickRelative = byte(input.readWord(1)) != 0
 	k.starts.readHeader(input, k.runCount, plainVectorFlags)
 	k.formats.readHeader(input, k.runCount, plainVectorFlags)
 	k.firstTicks.readHeader(input, k.runCount, plainVectorFlags)
@@ -99,6 +99,14 @@ func (k *Keys) getFirstTick(runIndex, start int) uint64 {
 	return tick
 }
 
+func (k *Keys) getFirstSuffix(runIndex int) uint64 {
+	start := 0
+	if k.isTickRelative {
+		start = k.getRunStart(runIndex)
+	}
+	return k.origin + k.unit*k.getFirstTick(runIndex, start)
+}
+
 // GetRun returns the run at runIndex.
 func (k *Keys) GetRun(runIndex int) Run {
 	start := k.getRunStart(runIndex)
@@ -109,16 +117,13 @@ func (k *Keys) GetRun(runIndex int) Run {
 }
 
 // FindRun returns the index of the run that has the key at index.
-func (k *Keys) FindRun(index int) int {
-	low, high := 0, k.runCount-1
-	for low < high {
-		if middle := (low + high + 1) / 2; k.getRunStart(middle) <= index {
-			low = middle
-		} else {
-			high = middle - 1
-		}
+func (k *Keys) FindRun(index int) (runIndex int) {
+	// The search has no branch on the starts, which would be mispredicted.
+	for length := k.runCount; length > 1; length -= length / 2 {
+		start := min(k.starts.get(k.data, runIndex+length/2), uint64(k.count))
+		runIndex += length / 2 & ((int(start) - index - 1) >> 63)
 	}
-	return low
+	return runIndex
 }
 
 // maxNumberBytes is room for any result of Format.AppendValue or SuffixFormat.AppendSuffix.

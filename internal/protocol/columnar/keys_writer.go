@@ -69,7 +69,8 @@ func (w *KeyWriter) Add(key []byte) {
 	number, hasPrefix := w.cutPrefix(key)
 	if hasPrefix {
 		last := &w.runs[len(w.runs)-1]
-		if count == last.Start+1 {
+		// After a long run of its series, another distance is more likely a second gap than a new step.
+		if count == last.Start+1 && (last.Start == w.seriesStart || last.Start-w.runs[len(w.runs)-2].Start <= 2) {
 			last.Step = number - last.First
 		}
 		if number == last.GetSuffix(count) {
@@ -173,8 +174,8 @@ func (w *KeyWriter) writeKeys() {
 	output.writeUvarint(uint64(w.GetCount()))
 	output.writeUvarint(uint64(len(w.runs)))
 	output.writeBytes(w.prefixes[0].getBytes(w.content)[:middleStart])
-	output.writeUvarint(w.origin)
-	output.writeUvarint(w.unit)
+	output.writeNumber(w.origin)
+	output.writeNumber(w.unit)
 	// In a series with gaps, the ticks exceed the indexes only by the number of missing keys.
 	var indexWeight uint64
 	if len(w.runs) > 4*w.seriesCount {

@@ -16,32 +16,38 @@ var offsetPackers = [...]func(output []byte, values []int64, base int64){
 
 // writeOffsetVector is a faster writeVector that packs the distances from the lowest value.
 func (w *sectionWriter) writeOffsetVector(values []int64) {
-	base, highest := findExtremes(values)
+	base, highest := FindExtremes(values)
 	width := (bits.Len64(uint64(highest-base)) + 3) &^ 3
 	if width > 32 {
 		width = (width + 7) &^ 7
 	}
-	w.header = append(binary.AppendVarint(append(w.header, hasBase|hasWidth), base), byte(width))
-	if width > 0 {
-		start, byteCount := len(w.payload), getPackedBytes(len(values), uint8(width))
-		w.payload = slices.Grow(w.payload, byteCount+paddingBytes)[:start+byteCount]
-		offsetPackers[width/4](w.payload[start:start+byteCount+paddingBytes], values, base)
+	w.writeVectorStart(0, uint64(base), uint8(width))
+	if width == 0 {
+		return
 	}
+	start, end := len(w.payload), len(w.payload)+getPackedBytes(len(values), uint8(width))
+	w.payload = slices.Grow(w.payload, end-start+kernelMarginBytes)[:end]
+	output := w.payload[start : end+kernelMarginBytes]
+	if count := countKernelElements(len(values)); count > 0 {
+		wordBytes := width / 8
+		if width <= 32 {
+			wordBytes = width / 4
+		}
+		packKernel(&output[0], values[:count], base, uint64(width), &wordShuffles[wordBytes])
+		output, values = output[count/groupSize*width:], values[count:]
+	}
+	offsetPackers[width/4](output, values, base)
 }
 
-// Inlined, it would have branches instead of conditional moves, because its caller computes an address from the results.
-//
-//go:noinline
-func findExtremes(values []int64) (lowest, highest int64) {
-	lowest, highest = values[0], values[0]
-	for ; len(values) >= 4; values = values[4:] {
-		lowest, highest = min(lowest, min(min(values[0], values[1]), min(values[2], values[3]))), max(highest, max(max(values[0], values[1]), max(values[2], values[3])))
+// wordShuffles has, for each length, the indexes of that many low bytes of two words.
+var wordShuffles = func() (shuffles [9][16]byte) {
+	for length := range shuffles {
+		for index := range 2 * length {
+			shuffles[length][index] = byte(index/length*8 + index%length)
+		}
 	}
-	for _, value := range values {
-		lowest, highest = min(lowest, value), max(highest, value)
-	}
-	return lowest, highest
-}
+	return shuffles
+}()
 
 // packOffsets needs paddingBytes after the packed values. The size of Width is their width in bits.
 func packOffsets[Width any](output []byte, values []int64, base int64) {

@@ -11,7 +11,8 @@ import (
 const storedSeriesTag = 0
 
 // AppendAsSeries adds all rows to page in their stored encoding, and reports whether it has. The page's reader must
-// be permitted to see every cell of the block. It refuses a block whose rows may have different layouts.
+// be permitted to see every cell of the block. It refuses a block whose rows may have different layouts,
+// or tombstones, which name columns.
 func (b *Block) AppendAsSeries(page *row.PageBuilder, reverse bool) bool {
 	if !b.isOneSeries() {
 		return false
@@ -32,7 +33,7 @@ func (b *Block) isOneSeries() bool {
 		}
 	}
 	// A record has a timestamp and two lengths that its delta's size omits.
-	return len(b.Columns) > 0 && b.DeltaBytes+16*b.count <= maxSeriesBytes
+	return len(b.Columns) > 0 && b.opaqueRows.stringCount == 0 && b.DeltaBytes+16*b.count <= maxSeriesBytes
 }
 
 // storedSeriesDecoder decodes the results of AppendAsSeries.

@@ -142,10 +142,9 @@ func (w *sectionWriter) writeSeries(s *rowSeries) {
 		w.writeByte(0)
 	}
 	if s.hasEvenSuffixes {
-		w.writeByte(hasBase | hasScale | hasIndexSlope)
-		w.writeVarint(uint64(s.suffixes[0]))
-		w.writeUvarint(uint64(s.suffixes[1] - s.suffixes[0]))
-		w.writeVarint(1 << slopeFractionBits)
+		w.writeVectorStart(hasScale|hasIndexSlope, uint64(s.suffixes[0]), 0)
+		w.writeNumber(uint64(s.suffixes[1] - s.suffixes[0]))
+		w.writeNumber(encodeZigZag(1 << slopeFractionBits))
 	} else {
 		w.writeOffsetVector(s.suffixes)
 	}
@@ -188,7 +187,7 @@ func (d *SeriesDecoder) DecodeSeries(data []byte) ([]byte, error) {
 	s.cells = resizeSlice(s.cells, input.readCount(1, MaxColumnCount))
 	for index := range s.cells {
 		cell := &s.cells[index]
-		cell.readHeader(&input, Kind(input.readCount(0, kindMask)))
+		input.require(cell.readHeader(&input) <= kindMask)
 		if cell.value, d.vectors[2+index] = nil, zeroVector; cell.Kind == KindBytes {
 			cell.value = input.readBytes()
 		} else {

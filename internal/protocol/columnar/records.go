@@ -9,7 +9,7 @@ import (
 )
 
 // RowDecoder turns a range of a block into records, several times faster than DecodeDelta.
-// The zero RowDecoder is ready for Reset.
+// It reads only rows that have HasColumnCells, and no tombstones. The zero RowDecoder is ready for Reset.
 type RowDecoder struct {
 	block      *Block
 	start      int
@@ -98,7 +98,7 @@ func (d *RowDecoder) ApplyCorrections(vectors *Vectors) {
 // GetState returns the state of the row at index.
 func (d *RowDecoder) GetState(index int) int64 { return d.block.GetState(index) }
 
-// GetColumnSet returns the selected columns that the plain row at index has.
+// GetColumnSet returns the selected columns that the row at index has.
 func (d *RowDecoder) GetColumnSet(index int) uint64 {
 	columnSet := d.denseSet
 	if d.isDense {
@@ -112,7 +112,7 @@ func (d *RowDecoder) GetColumnSet(index int) uint64 {
 	return columnSet
 }
 
-// AppendRecord appends the selected cells of the plain row at index, as row.Row.AppendRecord does.
+// AppendRecord appends the selected cells of the row at index, as row.Row.AppendRecord does.
 // The record's timestamp is the lowest of the whole row.
 func (d *RowDecoder) AppendRecord(buffer []byte, index int) []byte {
 	return d.appendCells(d.appendKey(buffer, index), index-d.start)
@@ -121,7 +121,7 @@ func (d *RowDecoder) AppendRecord(buffer []byte, index int) []byte {
 // These numbers of rows repay the preparation of a rowSeries, and also its encoding.
 const minBulkRowCount, minEncodedRowCount = 3, 8
 
-// AppendRecords adds to page up to maxCount plain rows from index on, where step is 1 or -1. It returns their number,
+// AppendRecords adds to page up to maxCount rows from index on, where step is 1 or -1. It returns their number,
 // which is at least one. They have the column set of the first, which must be the page's layout. It stops at about
 // maxBytes, and at the end of the decoded rows or of a series.
 func (d *RowDecoder) AppendRecords(page *row.PageBuilder, index, step, maxCount, maxBytes int) (count int) {

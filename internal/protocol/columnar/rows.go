@@ -66,7 +66,7 @@ func (c *Column) appendCell(buffer []byte, code, number, offset int64) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(value))<<cellFlagBits|cellHasOffset), uint64(offset)), value...)
 }
 
-// getOpaqueRow returns the fields of a row with StateOpaque.
+// getOpaqueRow returns the fields of a row with StateOpaque, or only the tombstones of one with StateHasTombstones.
 func (b *Block) getOpaqueRow(index int) (layout, tombstones, data []byte) {
 	stored := row.NewDecoder(b.opaqueRows.getString(b.data, int64(b.opaqueRows.codes.get(b.data, index))))
 	return stored.ReadBytes(), stored.ReadBytes(), stored.ReadBytes()
@@ -98,7 +98,13 @@ func (b *Block) DecodeDelta(buffer []byte, index int, delta *row.Delta) []byte {
 		}
 		dataEnd := len(buffer)
 		buffer = b.AppendLayout(buffer, columnSet)
-		delta.Data, delta.Layout = buffer[dataStart:dataEnd:dataEnd], buffer[dataEnd:len(buffer):len(buffer)]
+		layoutEnd := len(buffer)
+		if state&StateHasTombstones != 0 {
+			_, tombstones, _ := b.getOpaqueRow(index)
+			buffer = append(buffer, tombstones...)
+			delta.Tombstones = buffer[layoutEnd:len(buffer):len(buffer)]
+		}
+		delta.Data, delta.Layout = buffer[dataStart:dataEnd:dataEnd], buffer[dataEnd:layoutEnd:layoutEnd]
 	}
 	delta.Key = buffer[keyStart:dataStart:dataStart]
 	return buffer

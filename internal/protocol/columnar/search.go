@@ -88,6 +88,11 @@ func (s *searchedSuffix) isBelow(number uint64) bool {
 	return bytes.Compare(s.text, s.format.AppendSuffix(scratch[:0], number)) < 0
 }
 
+// differOnlyInNumbers reports whether runs with equal numbers of their middles are known to have one prefix and format.
+func (k *Keys) differOnlyInNumbers() bool {
+	return k.middles.codes.flags|k.tails.codes.flags == 0 && k.tails.numbers.isConstant() && k.formats.isConstant()
+}
+
 // Search returns the index of the first key at or above key, or the count, and whether that is key.
 func (k *Keys) Search(key []byte) (index int, isFound bool) {
 	order, key := comparePart(k.sharedPrefix, key)
@@ -97,29 +102,38 @@ func (k *Keys) Search(key []byte) (index int, isFound bool) {
 	if order < 0 {
 		return k.count, false
 	}
-	// This finds the last run that does not start above key, or the first run.
-	low, high, prefix, suffix := 0, k.runCount-1, k.parsePrefix(key), searchedSuffix{isValid: true}
-	for low < high {
-		middle := (low + high + 1) / 2
-		// Most steps are decided by the number alone. A branch on its order would be mispredicted.
-		if number := k.middles.numbers.get(k.data, middle); number-prefix.lowest < prefix.count && number != prefix.number {
-			_, isBelow := bits.Sub64(number, prefix.number, 0)
-			low, high = low+(middle-low)&-int(isBelow), middle-1+(high-middle+1)&-int(isBelow)
-			continue
+	prefix, suffix := k.parsePrefix(key), searchedSuffix{isValid: true}
+	// If hasSeries is set, the runs whose middle is seriesNumber have the key's prefix, and suffix is its number.
+	hasSeries, seriesNumber := false, uint64(0)
+	// This finds the last run that does not start above key, or the first run. Most steps
+	// are decided by one number, and have no branch on its order, which would be mispredicted.
+	low := 0
+	for length := k.runCount; length > 1; length -= length / 2 {
+		var isAbove uint64
+		middle := low + length/2
+		switch number := k.middles.numbers.get(k.data, middle); {
+		case hasSeries && number == seriesNumber:
+			_, isAbove = bits.Sub64(suffix.number, k.getFirstSuffix(middle), 0)
+		case number-prefix.lowest < prefix.count && number != prefix.number:
+			_, isAbove = bits.Sub64(prefix.number, number, 0)
+		default:
+			order, rest := k.comparePrefix(middle, &prefix)
+			if order == 0 {
+				suffix.parseText(k.getFormat(middle), rest)
+				hasSeries, seriesNumber = suffix.isValid && suffix.format != NoSuffix && k.differOnlyInNumbers(), number
+			} else if order < 0 && middle == k.runCount-1 { // A skip scan mostly searches a block for a key after it.
+				return k.count, false
+			}
+			if order > 0 || order == 0 && suffix.isBelow(k.getFirstSuffix(middle)) {
+				isAbove = 1
+			}
 		}
-		order, rest := k.comparePrefix(middle, &prefix)
-		if order == 0 {
-			suffix.parseText(k.getFormat(middle), rest)
-		} else if order < 0 && middle == k.runCount-1 { // A skip scan mostly searches a block for a key after it.
-			return k.count, false
-		}
-		if order < 0 || order == 0 && !suffix.isBelow(k.origin+k.unit*k.getFirstTick(middle, k.getRunStart(middle))) {
-			low = middle
-		} else {
-			high = middle - 1
-		}
+		low += length / 2 & int(isAbove-1)
 	}
 	run := k.GetRun(low)
+	if hasSeries && k.middles.numbers.get(k.data, low) == seriesNumber {
+		return run.searchSuffix(&suffix)
+	}
 	order, rest := k.comparePrefix(low, &prefix)
 	switch {
 	case order > 0:

@@ -3,6 +3,7 @@ package columnar
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -22,8 +23,23 @@ func (w *sectionWriter) writeByte(value byte) { w.header = append(w.header, valu
 
 func (w *sectionWriter) writeUvarint(value uint64) { w.header = binary.AppendUvarint(w.header, value) }
 
-func (w *sectionWriter) writeVarint(value uint64) {
-	w.header = binary.AppendVarint(w.header, int64(value))
+func countBytes(value uint64) int { return (bits.Len64(value) + 7) / 8 }
+
+func (w *sectionWriter) writeLowBytes(value uint64, byteCount int) {
+	w.header = binary.LittleEndian.AppendUint64(w.header, value)[:len(w.header)+byteCount]
+}
+
+// writeNumber writes a length and that many bytes, which are read without the loop of a uvarint.
+func (w *sectionWriter) writeNumber(value uint64) {
+	w.writeByte(byte(countBytes(value)))
+	w.writeLowBytes(value, countBytes(value))
+}
+
+// writeVectorStart writes the fields that every vector has.
+func (w *sectionWriter) writeVectorStart(flags uint16, base uint64, width uint8) {
+	base = encodeZigZag(base)
+	w.writeLowBytes(uint64(flags)|uint64(min(width, widthMask))<<widthShift|uint64(countBytes(base)), 2)
+	w.writeLowBytes(base, countBytes(base))
 }
 
 func (w *sectionWriter) writeBytes(value []byte) { w.header = row.AppendBytes(w.header, value) }
@@ -56,34 +72,46 @@ func (r *sectionReader) require(condition bool) {
 	}
 }
 
-// loadByte and loadUvarint return the offset after the field. Beyond data they return an
-// offset that is beyond the header too, which finishSections refuses.
-func loadByte(data []byte, offset int) (value byte, nextOffset int) {
-	if uint(offset) < uint(len(data)) {
-		value = data[offset]
+// loadWord returns 0 for a word that passes the end of data. Its offset is then beyond the header, which finishSections refuses.
+func loadWord(data []byte, offset int) uint64 {
+	if offset < 0 || offset > len(data)-8 {
+		return 0
 	}
-	return value, offset + 1
+	return binary.LittleEndian.Uint64(data[offset : offset+8])
 }
 
-func loadUvarint(data []byte, offset int) (value uint64, nextOffset int) {
+// byteMasks has a mask of the low bytes of a word for each length.
+var byteMasks = func() (masks [baseBytesMask + 1]uint64) {
+	for byteCount := range masks {
+		masks[byteCount] = 1<<(8*byteCount) - 1
+	}
+	return masks
+}()
+
+func encodeZigZag(value uint64) uint64 { return value<<1 ^ uint64(int64(value)>>63) }
+
+func decodeZigZag(value uint64) uint64 { return value>>1 ^ -(value & 1) }
+
+// readWord returns the next 8 bytes, and passes byteCount of them.
+func (r *sectionReader) readWord(byteCount int) uint64 {
+	r.headerOffset += byteCount
+	return loadWord(r.data, r.headerOffset-byteCount)
+}
+
+func (r *sectionReader) readNumber() uint64 {
+	byteCount := r.readWord(1) & baseBytesMask
+	return r.readWord(int(byteCount)) & byteMasks[byteCount]
+}
+
+func (r *sectionReader) readUvarint() (value uint64) {
+	data, offset := r.data, r.headerOffset
 	for shift := 0; uint(offset) < uint(len(data)); shift += 7 {
 		next := data[offset]
 		if value, offset = value|uint64(next&0x7f)<<(shift&63), offset+1; next < 0x80 {
 			break
 		}
 	}
-	return value, offset
-}
-
-func decodeZigZag(value uint64) uint64 { return value>>1 ^ -(value & 1) }
-
-func (r *sectionReader) readByte() (value byte) {
-	value, r.headerOffset = loadByte(r.data, r.headerOffset)
-	return value
-}
-
-func (r *sectionReader) readUvarint() (value uint64) {
-	value, r.headerOffset = loadUvarint(r.data, r.headerOffset)
+	r.headerOffset = offset
 	return value
 }
 

@@ -35,8 +35,7 @@ func (k *Keys) SkipSuffixes(start int, distance uint64) int {
 	}
 	first, runIndex := run.GetSuffix(start), k.runIndex
 	runIndex += sort.Search(k.runCount-runIndex-1, func(count int) bool {
-		next := runIndex + count + 1
-		return k.origin+k.unit*k.getFirstTick(next, k.getRunStart(next))-first > distance
+		return k.getFirstSuffix(runIndex+count+1)-first > distance
 	})
 	if runIndex == k.runIndex {
 		return run.End

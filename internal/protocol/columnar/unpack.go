@@ -35,6 +35,22 @@ func unpackGroups[Width any](low []byte, output []int64, base uint64) {
 	}
 }
 
+// unpackLine fills output with the sums of base, the low bits from start on, and the terms of addLine.
+func (p *packedVector) unpackLine(data []byte, start int, output []int64, base uint64, first, step int64) {
+	width, count := int(p.width), countKernelElements(len(output))
+	packed := data[int(p.lowOffset)+start*width/8:]
+	for count > 0 && count/groupSize*width+kernelMarginBytes > len(packed) {
+		count -= groupSize
+	}
+	if count > 0 {
+		unpackKernel(output[:count], &packed[0], uint64(start*width%8), uint64(width), base, first, step)
+		start, output, first = start+count, output[count:], first+int64(count)*step
+	}
+	if p.unpackLowBits(data, start, output, base); first|step != 0 {
+		addLine(output, first, step)
+	}
+}
+
 func (p *packedVector) unpackLowBits(data []byte, start int, output []int64, base uint64) {
 	if p.width == 0 {
 		fillVector(output, int64(base), 0)

@@ -60,7 +60,7 @@ func (v *validator) checkColumn(column *Column) error {
 		switch {
 		case code == CodeAbsent:
 			continue
-		case !IsPlainState(v.states[index]) || uint64(code) >= CodeFirstString+uint64(column.stringCount) || code == CodeNumber && column.Kind == KindBytes:
+		case !HasColumnCells(v.states[index]) || uint64(code) >= CodeFirstString+uint64(column.stringCount) || code == CodeNumber && column.Kind == KindBytes:
 			return v.newRowError(index, "code", code)
 		case code != CodeNumber:
 			v.variableBytes[index] += len(column.GetString(code))
@@ -81,9 +81,13 @@ func (v *validator) checkColumn(column *Column) error {
 // checkRow follows checkColumn for every column.
 func (v *validator) checkRow(index int) error {
 	state := v.states[index]
-	if state&^(StateOpaque|StateEmpty|int64(storedFlags)) != 0 || state&StateOpaque != 0 && state&StateEmpty != 0 ||
-		IsPlainState(state) && (v.variableBytes[index] == 0 || row.Flags(state)&row.MultiVersion != 0) {
+	if kind := state &^ int64(storedFlags); kind != 0 && kind != StateOpaque && kind != StateEmpty && kind != StateHasTombstones ||
+		HasColumnCells(state) && (v.variableBytes[index] == 0 || row.Flags(state)&row.MultiVersion != 0) {
 		return v.newRowError(index, "state", state)
+	}
+	if state&StateHasTombstones != 0 {
+		_, tombstones, _ := v.getOpaqueRow(index)
+		v.variableBytes[index] += len(tombstones)
 	}
 	if state&StateOpaque != 0 {
 		layout, tombstones, data := v.getOpaqueRow(index)

@@ -33,19 +33,18 @@ type values struct {
 var zeroVector = packedVector{scale: 1}
 
 // readHeader refuses numbers with forbiddenFlags. It returns the first byte.
-func (v *values) readHeader(input *sectionReader, count int, previousCodes *packedVector, forbiddenFlags byte) byte {
-	flags := input.readByte()
+func (v *values) readHeader(input *sectionReader, count int, previousCodes *packedVector, forbiddenFlags uint16) byte {
+	flags := v.Format.readHeader(input)
 	input.require(flags < 2*hasOffsets)
-	v.Format.readHeader(input, Kind(flags&kindMask))
 	if flags&hasCodes != 0 {
 		v.codes.readHeader(input, count, plainVectorFlags)
 	} else {
-		v.codes = *previousCodes
+		v.codes.setVector(previousCodes)
 	}
 	if v.Kind != KindBytes {
 		v.numbers.readHeader(input, count, forbiddenFlags)
 	} else {
-		v.numbers.packedVector = zeroVector
+		v.numbers.setVector(&zeroVector)
 	}
 	v.stringCount, v.stringBytes = 0, 0
 	if flags&hasStrings != 0 {

@@ -94,7 +94,7 @@ func (w *valuesWriter) writeConvertedValues(format Format, numberCount int, tick
 // writeOptionalVector writes zeros if values is empty.
 func (w *vectorWriter) writeOptionalVector(values []int64) {
 	if len(values) == 0 {
-		w.writeByte(0)
+		w.writeVectorStart(0, 0, 0)
 		return
 	}
 	w.writeVector(values)

@@ -5,11 +5,11 @@ import (
 	"math/bits"
 )
 
-// The flags in the first byte of a vector's header.
+// A vector's header starts with 16 bits: the bytes of its base, its width, and flags.
 const (
-	hasBase = 1 << iota
-	hasWidth
-	hasScale
+	baseBytesMask, widthShift, widthMask = 15, 4, 63
+
+	hasScale = 1 << (9 + iota)
 	hasIndexSlope
 	hasTickSlope
 	hasPatchList
@@ -35,61 +35,68 @@ const (
 type packedVector struct {
 	base, scale, slope, highBase                  uint64
 	patchCount, lowOffset, markOffset, highOffset uint32
-	flags, width, highWidth                       uint8
+	// flags has the first 16 bits of the header.
+	flags            uint16
+	width, highWidth uint8
 }
 
 func getPackedBytes(count int, width uint8) int { return (count*int(width) + 7) >> 3 }
 
-func isValidWidth(width uint8) bool { return width <= maxPackedWidth || width == 64 }
+// decodeWidth takes the low bits of field, in which widthMask stands for 64.
+func decodeWidth(field uint64) uint8 {
+	if field &= widthMask; field > maxPackedWidth {
+		field = 64
+	}
+	return uint8(field)
+}
 
-// readHeader refuses the flags in forbiddenFlags. A get parses about 30 headers, so the offset stays in a register.
-func (p *packedVector) readHeader(input *sectionReader, count int, forbiddenFlags byte) {
-	data := input.data
-	flags, offset := loadByte(data, input.headerOffset)
-	var field uint64
-	if *p = (packedVector{flags: flags, scale: 1}); flags&hasBase != 0 {
-		field, offset = loadUvarint(data, offset)
-		p.base = decodeZigZag(field)
-	}
-	if flags&hasWidth != 0 {
-		p.width, offset = loadByte(data, offset)
-		p.lowOffset = input.takePayload(getPackedBytes(count, p.width))
-		input.require(isValidWidth(p.width))
-	}
-	if flags <= hasBase|hasWidth {
-		input.headerOffset = offset
+// readHeader refuses the flags in forbiddenFlags. A get parses about 30 headers, so the usual one has no loop and no branch on a length.
+func (p *packedVector) readHeader(input *sectionReader, count int, forbiddenFlags uint16) {
+	data, offset := input.data, input.headerOffset
+	word := loadWord(data, offset)
+	flags, width := uint16(word), decodeWidth(word>>widthShift)
+	base := decodeZigZag(loadWord(data, offset+2) & byteMasks[word&baseBytesMask])
+	// A composite literal would be copied from the stack, by loads that wait for its narrower stores.
+	*p = packedVector{}
+	p.base, p.scale, p.lowOffset, p.flags, p.width = base, 1, input.takePayload(getPackedBytes(count, width)), flags, width
+	if input.headerOffset = offset + 2 + int(word&baseBytesMask); flags < hasScale {
 		return
 	}
 	input.require(flags&forbiddenFlags == 0 && flags&(hasPatchList|hasPatchBitmap) != hasPatchList|hasPatchBitmap &&
 		(flags&hasDeltas == 0 || flags&(hasIndexSlope|hasTickSlope) == 0))
 	if flags&hasScale != 0 {
-		p.scale, offset = loadUvarint(data, offset)
+		p.scale = input.readNumber()
 	}
 	if flags&(hasIndexSlope|hasTickSlope) != 0 {
-		field, offset = loadUvarint(data, offset)
-		p.slope = decodeZigZag(field)
+		p.slope = decodeZigZag(input.readNumber())
 	}
 	if flags&(hasPatchList|hasPatchBitmap) != 0 {
-		field, offset = loadUvarint(data, offset)
-		patchCount := int(min(field, uint64(count)))
-		p.highWidth, offset = loadByte(data, offset)
-		input.require(field-1 < uint64(count) && isValidWidth(p.highWidth))
-		field, offset = loadUvarint(data, offset)
+		word = input.readWord(3)
+		patchCount := int(uint16(word)) + 1
+		input.require(patchCount <= count)
 		markBytes := 2 * patchCount
 		if flags&hasPatchBitmap != 0 {
 			markBytes = getPackedBytes(count, 1)
 		}
-		p.patchCount, p.highBase, p.markOffset = uint32(patchCount), decodeZigZag(field), input.takePayload(markBytes)
+		p.patchCount, p.highWidth, p.highBase = uint32(patchCount), decodeWidth(word>>16), decodeZigZag(input.readNumber())
+		p.markOffset = input.takePayload(markBytes)
 		p.highOffset = input.takePayload(getPackedBytes(patchCount, p.highWidth))
 	}
-	input.headerOffset = offset
 }
 
-func (p *packedVector) isConstant() bool { return p.flags <= hasBase }
+// setVector is an assignment. Most vectors that repeat another are zeros, and were so in the previous block.
+func (p *packedVector) setVector(other *packedVector) {
+	if p.flags|other.flags != 0 {
+		*p = *other
+	}
+}
+
+func (p *packedVector) isConstant() bool { return p.flags <= baseBytesMask }
 
 func loadBits(data []byte, offset uint32, index int, width uint8) uint64 {
 	bit := uint(index) * uint(width)
-	return binary.LittleEndian.Uint64(data[uint(offset)+bit>>3:]) >> (bit & 7) & (1<<width - 1)
+	start := uint(offset) + bit>>3
+	return binary.LittleEndian.Uint64(data[start:start+8]) >> (bit & 7) & (1<<width - 1)
 }
 
 func applySlope(slope, x uint64) uint64 { return uint64(int64(slope*x) >> slopeFractionBits) }
@@ -107,11 +114,15 @@ func (p *packedVector) countPatchesBefore(data []byte, index int) (count int) {
 		}
 		return count + bits.OnesCount64(binary.LittleEndian.Uint64(marks)&(1<<index-1))
 	}
-	// The search has no branch on the indexes, which would be mispredicted.
-	for length := int(p.patchCount); length > 0; length /= 2 {
+	// The search has no branch on the indexes, which would be mispredicted. It compares the last four in one word.
+	const eachLane, highBits = 0x0001000100010001, 0x8000800080008000
+	length := int(p.patchCount)
+	for ; length > 4; length /= 2 {
 		count += (length + 1) / 2 & ((p.getPatchIndex(data, count+(length-1)/2) - index) >> 63)
 	}
-	return count
+	indexes := binary.LittleEndian.Uint64(data[int(p.markOffset)+2*count:])
+	isBelow := ^(indexes | (indexes | highBits - uint64(index)*eachLane)) & highBits & byteMasks[2*length&baseBytesMask]
+	return count + int(isBelow>>15*eachLane>>48)
 }
 
 // getPatch returns the term of a patch. A malformed bitmap may mark more than patchCount.
@@ -128,10 +139,7 @@ func (p *packedVector) get(data []byte, index int) uint64 {
 }
 
 func (p *packedVector) getWithAbscissa(data []byte, index int, x uint64) uint64 {
-	value := applySlope(p.slope, x)
-	if p.width > 0 {
-		value += loadBits(data, p.lowOffset, index, p.width)
-	}
+	value := applySlope(p.slope, x) + loadBits(data, p.lowOffset, index, p.width)
 	if p.flags&hasPatchList != 0 {
 		if patch := p.countPatchesBefore(data, index); patch < int(p.patchCount) && p.getPatchIndex(data, patch) == index {
 			value += p.getPatch(data, patch)
@@ -142,7 +150,7 @@ func (p *packedVector) getWithAbscissa(data []byte, index int, x uint64) uint64 
 	return p.base + p.scale*value
 }
 
-// abscissas are those of consecutive elements: an arithmetic progression, unless ticks is set.
+// abscissas are those of consecutive elements: an arithmetic progression, or else ticks.
 type abscissas struct {
 	first, step int64
 	ticks       []int64
@@ -154,19 +162,21 @@ func (p *packedVector) decodeRange(data []byte, start int, output []int64) {
 }
 
 func (p *packedVector) decodeWithAbscissas(data []byte, start int, output []int64, x *abscissas) {
+	if p.isConstant() {
+		fillVector(output, int64(p.base), 0)
+		return
+	}
 	base, scale, slope := int64(p.base), int64(p.scale), int64(p.slope)
 	if scale == 1 {
-		p.unpackLowBits(data, start, output, p.base)
+		p.unpackLine(data, start, output, p.base, slope*x.first, slope*x.step)
 	} else {
-		p.unpackLowBits(data, start, output, 0)
+		p.unpackLine(data, start, output, 0, slope*x.first, slope*x.step)
 	}
 	p.addPatches(data, start, output)
 	if x.ticks != nil {
 		for index, tick := range x.ticks[:len(output)] {
 			output[index] += slope * tick >> slopeFractionBits
 		}
-	} else if slope != 0 {
-		addLine(output, slope*x.first, slope*x.step)
 	}
 	for index := 0; scale != 1 && index < len(output); index++ {
 		output[index] = base + scale*output[index]
@@ -241,7 +251,7 @@ const plainVectorFlags = hasTickSlope | hasDeltas
 
 func getCheckpointCount(count int) int { return (count + checkpointInterval - 1) / checkpointInterval }
 
-func (v *vector) readHeader(input *sectionReader, count int, forbiddenFlags byte) {
+func (v *vector) readHeader(input *sectionReader, count int, forbiddenFlags uint16) {
 	v.packedVector.readHeader(input, count, forbiddenFlags)
 	if v.flags&hasDeltas != 0 {
 		v.checkpoints.readHeader(input, getCheckpointCount(count), plainVectorFlags)

@@ -73,11 +73,8 @@ type packing struct {
 
 // selectWidth sets the cheapest width, and the origin of the low bits.
 func (p *packing) selectWidth(residuals []int64) {
-	count, lowest, highest := len(residuals), residuals[0], residuals[0]
-	for _, residual := range residuals {
-		lowest, highest = min(lowest, residual), max(highest, residual)
-	}
-	span := uint64(highest - lowest)
+	lowest, highest := FindExtremes(residuals)
+	count, span := len(residuals), uint64(highest-lowest)
 	*p = packing{packedVector: packedVector{width: getWidth(span)}, residuals: residuals, origin: lowest}
 	p.sizeBits = count * int(p.width)
 	if p.sizeBits <= 2*patchHeaderBits {
@@ -148,35 +145,32 @@ type vectorWriter struct {
 
 // writePacking writes the elements first + scale × (slope's term + residual).
 func (w *vectorWriter) writePacking(p *packing, first int64, scale uint64) {
-	flagOffset := len(w.header)
-	w.writeByte(p.flags)
-	if base := uint64(first) + scale*uint64(p.origin); base != 0 {
-		w.header[flagOffset] |= hasBase
-		w.writeVarint(base)
-	}
-	if p.width > 0 {
-		w.header[flagOffset] |= hasWidth
-		w.writeByte(p.width)
-		w.writePacked(p.residuals, p.origin, p.width)
-	}
+	flags := p.flags
 	if scale != 1 {
-		w.header[flagOffset] |= hasScale
-		w.writeUvarint(scale)
+		flags |= hasScale
 	}
-	if p.flags&(hasIndexSlope|hasTickSlope) != 0 {
-		w.writeVarint(p.slope)
+	if 16*int(p.patchCount) > len(p.residuals) {
+		flags |= hasPatchBitmap
+	} else if p.patchCount > 0 {
+		flags |= hasPatchList
+	}
+	w.writeVectorStart(flags, uint64(first)+scale*uint64(p.origin), p.width)
+	w.writePacked(p.residuals, p.origin, p.width)
+	if scale != 1 {
+		w.writeNumber(scale)
+	}
+	if flags&(hasIndexSlope|hasTickSlope) != 0 {
+		w.writeNumber(encodeZigZag(p.slope))
 	}
 	if p.patchCount > 0 {
-		flag := w.writePatches(p)
-		w.header[flagOffset] |= flag
+		w.writePatches(p, flags&hasPatchBitmap != 0)
 	}
 }
 
-// writePatches returns the flag for the form of the marks.
-func (w *vectorWriter) writePatches(p *packing) (flag byte) {
-	flag, markOffset := hasPatchList, len(w.payload)
-	if 16*int(p.patchCount) > len(p.residuals) {
-		flag, w.payload = hasPatchBitmap, append(w.payload, make([]byte, getPackedBytes(len(p.residuals), 1))...)
+func (w *vectorWriter) writePatches(p *packing, isBitmap bool) {
+	markOffset := len(w.payload)
+	if isBitmap {
+		w.payload = append(w.payload, make([]byte, getPackedBytes(len(p.residuals), 1))...)
 	}
 	highs := w.highs[:0]
 	for index, residual := range p.residuals {
@@ -185,7 +179,7 @@ func (w *vectorWriter) writePatches(p *packing) (flag byte) {
 			continue
 		}
 		highs = append(highs, high)
-		if flag == hasPatchBitmap {
+		if isBitmap {
 			w.payload[markOffset+index>>3] |= 1 << (index & 7)
 		} else {
 			w.payload = binary.LittleEndian.AppendUint16(w.payload, uint16(index))
@@ -193,12 +187,10 @@ func (w *vectorWriter) writePatches(p *packing) (flag byte) {
 	}
 	highBase := slices.Min(highs)
 	highWidth := getWidth(uint64(slices.Max(highs) - highBase))
-	w.writeUvarint(uint64(len(highs)))
-	w.writeByte(highWidth)
-	w.writeVarint(uint64(highBase))
+	w.writeLowBytes(uint64(len(highs)-1)|uint64(min(highWidth, widthMask))<<16, 3)
+	w.writeNumber(encodeZigZag(uint64(highBase)))
 	w.writePacked(highs, highBase, highWidth)
 	w.highs = highs
-	return flag
 }
 
 // findScale returns the greatest common divisor of the differences, which is 0 for a constant.
@@ -216,7 +208,7 @@ func findScale(values []int64) (scale uint64) {
 	return scale
 }
 
-// writeVector writes at least one and at most 65,536 values, for reading with get.
+// writeVector writes at least one and at most MaxRunCount values, for reading with get.
 func (w *vectorWriter) writeVector(values []int64) { w.writeModel(values, nil, false) }
 
 // writeModel is writeVector with the further models. ticks is nil or has an element for each value.
@@ -285,7 +277,7 @@ func (w *vectorWriter) selectModel(values, ticks []int64, allowsDeltas bool) (be
 			w.detrended[index] = line.getResidual(index, value)
 		}
 		candidate.selectWidth(w.detrended)
-		candidate.flags, candidate.slope, candidate.sizeBits = hasIndexSlope, line.slope, candidate.sizeBits+bits.Len64(line.slope<<1^uint64(int64(line.slope)>>63))
+		candidate.flags, candidate.slope, candidate.sizeBits = hasIndexSlope, line.slope, candidate.sizeBits+bits.Len64(encodeZigZag(line.slope))
 		if line.ticks != nil {
 			candidate.flags = hasTickSlope
 		}

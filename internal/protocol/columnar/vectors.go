@@ -108,7 +108,7 @@ func (v *Vectors) CorrectRow(index int, newer *row.Row, positions []int) bool {
 	return true
 }
 
-// AppendFirstValue appends the value of the first selected cell of the plain row at index.
+// AppendFirstValue appends the value of the first selected cell of the row at index, which has HasColumnCells.
 func (v *Vectors) AppendFirstValue(buffer []byte, index int) []byte {
 	for position, column := range v.IterateColumns() {
 		switch code := v.GetCodes(position)[index]; code {

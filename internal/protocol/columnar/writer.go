@@ -23,7 +23,7 @@ type Writer struct {
 
 	minTimestamp, maxTimestamp int64
 	deltaBytes                 int
-	// These count the plain rows, their cells, and those whose layout is not the previous one.
+	// These count the plain rows, the cells in columns, and the rows whose layout is not the previous one.
 	plainCount, cellCount, layoutChangeCount int
 	ticks                                    []int64
 }
@@ -49,9 +49,12 @@ func (w *Writer) GetRowCount() int { return len(w.states) }
 // GetDeltaBytes returns the sum of their GetSize.
 func (w *Writer) GetDeltaBytes() int { return w.deltaBytes }
 
-// EndsLongSeries reports whether most rows have the prefix of the previous key, and nextKey has another.
-func (w *Writer) EndsLongSeries(nextKey []byte) bool {
-	return 2*w.keys.seriesStart < len(w.states) && !w.keys.hasLastPrefix(nextKey)
+// GetEndedSeriesLength returns the number of rows with the prefix of the previous key, or 0 if nextKey has that too.
+func (w *Writer) GetEndedSeriesLength(nextKey []byte) int {
+	if w.keys.hasLastPrefix(nextKey) {
+		return 0
+	}
+	return len(w.states) - w.keys.seriesStart
 }
 
 // HasRegularKeys reports whether the keys form series with about even steps, which have minSeriesLength
@@ -92,9 +95,14 @@ func (w *Writer) Add(delta *row.Delta) {
 		if index > 0 {
 			timestamp = w.timestamps[index-1] // It widens nothing.
 		}
-	case len(delta.Tombstones) > 0 || delta.Flags&row.MultiVersion != 0 || !w.resolveLayout(delta.Layout) || !w.addCells(index, delta):
+	case delta.Flags&row.MultiVersion != 0 || !w.resolveLayout(delta.Layout) || !w.addCells(index, delta):
 		state |= StateOpaque
 		w.addOpaqueRow(index, delta)
+	case len(delta.Tombstones) > 0:
+		state |= StateHasTombstones
+		w.addOpaqueRow(index, &row.Delta{Tombstones: delta.Tombstones})
+	default:
+		w.plainCount++
 	}
 	w.states, w.timestamps = append(w.states, state), append(w.timestamps, timestamp)
 }
@@ -183,7 +191,7 @@ func (w *Writer) addCells(index int, delta *row.Delta) bool {
 		}
 		return false
 	}
-	w.content, w.plainCount, w.cellCount = append(w.content, data...), w.plainCount+1, w.cellCount+addedCount
+	w.content, w.cellCount = append(w.content, data...), w.cellCount+addedCount
 	w.includeTimestamp(delta.MinTimestamp)
 	return true
 }
@@ -218,8 +226,8 @@ func (w *Writer) Finish(buffer []byte) []byte {
 	if w.minTimestamp > w.maxTimestamp {
 		w.minTimestamp, w.maxTimestamp = 0, 0
 	}
-	output.writeUvarint(uint64(w.minTimestamp))
-	output.writeUvarint(uint64(w.maxTimestamp - w.minTimestamp))
+	output.writeNumber(uint64(w.minTimestamp))
+	output.writeNumber(uint64(w.maxTimestamp - w.minTimestamp))
 	output.writeUvarint(uint64(w.deltaBytes))
 	output.writeVector(w.states)
 	output.writeModel(w.timestamps, ticks, true)

@@ -88,7 +88,7 @@ func (b *blockCursor) planBlock(combiner *Combiner) {
 		isRetained = isRetained && block.MinTimestamp >= minTimestamps[position]
 		hasDenseColumn = hasDenseColumn || column.HasOnlyNumbers()
 	}
-	// A row that has a number in some column is plain, and a plain row has a cell.
+	// A row that has a number in some column has HasColumnCells, and such a row has a cell.
 	hasDecidedStates := block.HasUniformState() && b.judgeState(block.GetState(0)) == 0 || hasDenseColumn && b.judgeState(int64(row.MultiTimestamp)) == 0
 	if !isRetained || !hasDecidedStates || !hasDenseColumn && !b.vectors.HasAllColumns() {
 		b.judgeRows(combiner, minTimestamps, isRetained, hasDecidedStates)
@@ -117,7 +117,7 @@ func (b *blockCursor) selectColumns(combiner *Combiner) {
 func (b *blockCursor) judgeState(state int64) verdict {
 	// The record of such a row has the lowest timestamp of all its cells, selected or not.
 	hasForeignTimestamp := row.Flags(state)&row.MultiTimestamp != 0 && !b.vectors.HasAllColumns() && b.writesTimestamps
-	if !columnar.IsPlainState(state) || hasForeignTimestamp {
+	if !columnar.HasColumnCells(state) || hasForeignTimestamp {
 		return verdictUndecided
 	}
 	return 0

@@ -9,7 +9,7 @@ import (
 
 // RunReducer is a row.Reducer that also takes rows as vectors.
 type RunReducer interface {
-	// ReduceRun is ReduceRow for the rows [start, end) of a block. They are plain, and each has a selected cell.
+	// ReduceRun is ReduceRow for the rows [start, end) of a block. They have columnar.HasColumnCells, and each has a selected cell.
 	// Their numbers must be read through vectors, which has the corrections of newer sources.
 	ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end int) []byte
 }

@@ -43,16 +43,23 @@ type columnarWriter struct {
 // minExpansion is assumed at first and after a loss, which keeps an attempt that loses small.
 const minExpansion = 2
 
-// isColumnarBlockFull reports whether the block ends before nextKey. A block of one series has the
-// closest predictions, so it ends early rather than take in the start of another.
+// isColumnarBlockFull reports whether the block ends before nextKey. Whole series have the closest
+// predictions and the simplest keys, so it ends with one unless another of that length would fit.
 func (w *Writer) isColumnarBlockFull(nextKey []byte) bool {
 	c := &w.columns
 	if c.GetRowCount() == earlyCheckRowCount && !c.hasWon && !w.SelectsCodecAtRandom && !w.hasRegularKeys() {
 		return true
 	}
 	limitBytes := min(int(max(c.expansion, minExpansion)*float64(w.blockBytes)), maxColumnarDeltaBytes)
-	return c.GetRowCount() == cmp.Or(c.earlyEndCount, columnar.MaxRowCount) || c.GetDeltaBytes() >= limitBytes ||
-		2*c.GetDeltaBytes() >= limitBytes && c.EndsLongSeries(nextKey)
+	count, deltaBytes := c.GetRowCount(), c.GetDeltaBytes()
+	if count == cmp.Or(c.earlyEndCount, columnar.MaxRowCount) || deltaBytes >= limitBytes {
+		return true
+	}
+	if 2*deltaBytes < limitBytes && 2*count < columnar.MaxRowCount {
+		return false
+	}
+	length := c.GetEndedSeriesLength(nextKey)
+	return count+length > columnar.MaxRowCount || (count+length)*deltaBytes > count*limitBytes
 }
 
 func (w *Writer) hasRegularKeys() bool {

@@ -148,7 +148,7 @@ func TestSizesOfShapes(t *testing.T) {
 	// Any other shape may be at most as large as in version 3, plus a hundredth.
 	maxRowBytes := map[string]float64{
 		"ingested": 8.2, "live": 11.6, "one-column": 1.3, "absent-readings": 11.9, "corrected": 11.8, "status-rows": 11.8,
-		"iso-keys": 11.7, "binary-keys": 11.6, "decimal-text": 1.4, "decimal-register": 1.6, "doubles": 1.4, "column-tombstones": 13.5,
+		"iso-keys": 11.7, "binary-keys": 11.6, "decimal-text": 1.4, "decimal-register": 1.6, "doubles": 1.4, "column-tombstones": 11.9,
 	}
 	for _, shape := range rowsets.Shapes {
 		deltas, blocks := rowsets.Generate(shape, rowCount), blockcache.New(8<<20)

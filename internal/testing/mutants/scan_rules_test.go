@@ -91,7 +91,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: run, a row that is not plain is combined",
-		"storage/merge/block_cursor.go", "!columnar.IsPlainState(state) || hasForeignTimestamp", "hasForeignTimestamp",
+		"storage/merge/block_cursor.go", "!columnar.HasColumnCells(state) || hasForeignTimestamp", "hasForeignTimestamp",
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
@@ -338,6 +338,16 @@ var scanMutants = []mutant{
 		"scan: stored block, the page has all its columns",
 		"storage/merge/block_run.go", " && current.vectors.HasAllColumns()", "",
 		"storage/merge", "StoredBlockOnly",
+	},
+	{
+		"scan: stored block, it has no tombstone",
+		"protocol/columnar/page_block.go", " && b.opaqueRows.stringCount == 0", "",
+		"storage/merge", "RowsWithColumnTombstones",
+	},
+	{
+		"scan: patch, a row with tombstones is not plain",
+		"protocol/columnar/block.go", "StateEmpty|StateHasTombstones) == 0", "StateEmpty) == 0",
+		"storage/merge", "RowsWithColumnTombstones",
 	},
 	{
 		"scan: stored block, its rows have one layout",
