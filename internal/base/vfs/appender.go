@@ -11,6 +11,8 @@ type Appender interface {
 	// Zeros follow data, up to at most paddedEnd, which is a multiple of BlockBytes.
 	// After an error, only Close may follow.
 	AppendDurably(data []byte, paddedEnd int64) error
+	// IsDirect reports whether the writes bypass the page cache.
+	IsDirect() bool
 	io.Closer
 }
 
@@ -28,6 +30,8 @@ type cachedAppender struct {
 	File
 	offset int64
 }
+
+func (a *cachedAppender) IsDirect() bool { return false }
 
 func (a *cachedAppender) AppendDurably(data []byte, paddedEnd int64) error {
 	offset := a.offset

@@ -82,6 +82,8 @@ func (f osFile) setFlags(flags int) error {
 	return err
 }
 
+func (a *directAppender) IsDirect() bool { return true }
+
 func (a *directAppender) AppendDurably(data []byte, paddedEnd int64) error {
 	if neededBytes := int(min(paddedEnd-a.blockOffset, maxDirectWriteBytes)); neededBytes > len(a.buffer) {
 		grown := allocateAligned(min(2*neededBytes, maxDirectWriteBytes))

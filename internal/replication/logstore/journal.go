@@ -252,6 +252,9 @@ func (w *journalWriter) finishGroup(offset int64, err error) {
 	if err == nil && len(w.group.data) > 0 {
 		w.file.sizeBytes, s.unwrittenFiles = w.sizeBytes, nil
 		s.counters.SyncCount++
+		if w.appender.IsDirect() {
+			s.recent.addGroup(w.file, offset, w.group.data)
+		}
 	}
 	for index, pending := range appends {
 		appends[index].err = err

@@ -19,6 +19,8 @@ type extentReader struct {
 	buffer []byte
 	// hasIOError is set once a read has failed in a way that may be transient.
 	hasIOError bool
+	// acceptsRecent lets the store's recentBytes replace a read of the disk.
+	acceptsRecent bool
 }
 
 // readChunk returns the verified records of a non-empty prefix of span. CodeCorrupt
@@ -38,6 +40,7 @@ func (s *Store) readChunkInto(records []byte, incarnation uint64, span Range) ([
 		position := span.Start + uint64(len(records))
 		s.mutex.Lock()
 		source := s.logs[incarnation].findExtent(position, tried)
+		reader.acceptsRecent = s.sealed[incarnation]
 		s.mutex.Unlock()
 		if source == nil {
 			break
@@ -76,7 +79,13 @@ func (r *extentReader) appendRecords(records []byte, source *extent, position ui
 	s.mutex.Lock()
 	snapshot := *source
 	snapshot.offset = source.findOffset(position)
+	isRecent := r.acceptsRecent && !source.isDamaged && s.recent.copyRange(&r.buffer, snapshot)
 	s.mutex.Unlock()
+	if isRecent {
+		if extended, next := r.appendBuffered(records, snapshot, position); next >= snapshot.span.End {
+			return extended, true
+		}
+	}
 
 	records, next, err := r.appendVerified(records, snapshot, position, s.openCachedFile)
 	if err == nil && next < snapshot.span.End {
@@ -111,6 +120,12 @@ func (s *Store) openCachedFile(path string) (vfs.Reader, error) {
 // appendVerified reads source once, and also returns the position after the appended records.
 func (r *extentReader) appendVerified(records []byte, source extent, position uint64, openFile fileOpener) ([]byte, uint64, error) {
 	err := r.fillBuffer(source, openFile)
+	records, position = r.appendBuffered(records, source, position)
+	return records, position, err
+}
+
+// appendBuffered is appendVerified for the file range in r.buffer.
+func (r *extentReader) appendBuffered(records []byte, source extent, position uint64) ([]byte, uint64) {
 	for _, found := range iterateEntries(r.buffer, source.file.marker) {
 		if found.incarnation == source.incarnation && found.getRange().containsPosition(position) {
 			verified := verifyRecords(found.records[position-found.position:], found.incarnation, position)
@@ -118,7 +133,7 @@ func (r *extentReader) appendVerified(records []byte, source extent, position ui
 			position += uint64(len(verified))
 		}
 	}
-	return records, position, err
+	return records, position
 }
 
 // fillBuffer leaves the readable prefix of source's file range in r.buffer.

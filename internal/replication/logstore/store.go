@@ -74,6 +74,7 @@ type Store struct {
 	hasCopied atomic.Bool
 	// retiresActiveFile is set when the active file was found damaged, or has expired.
 	retiresActiveFile bool
+	recent            recentBytes
 	queue             appendGroup
 	isJournalIdle     bool      // the journal goroutine waits for queueChanged
 	syncStart         time.Time // of the group being synced, or zero

@@ -94,6 +94,16 @@ var takeoverMutants = []mutant{
 		"replication/wal", "DoesNotWaitForTheSilentWriter",
 	},
 	{
+		"takeover: a delay that skips a heartbeat raises the timeout",
+		"cluster/lease/timing.go", "if delay < minCountedDelay {", "if delay <= minCountedDelay {",
+		"cluster/lease", "OnlyDelaysThatSkipAHeartbeatRaiseTheTimeout",
+	},
+	{
+		"takeover: only a sealed log is read from memory",
+		"replication/logstore/read.go", "reader.acceptsRecent = s.sealed[incarnation]", "reader.acceptsRecent = true",
+		"replication/logstore", "OnlyASealedLogIsReadFromRecentBytes",
+	},
+	{
 		"takeover: a successor announces a longer timeout",
 		"cluster/lease/timing.go", "if t.takeoverTime > 0 {", "if false {",
 		"cluster/lease", "LongerTimeoutOnlyDuringItsTakeover",
