@@ -61,8 +61,9 @@ func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot, sinceVersi
 			regionIDs = append(regionIDs, route.RegionId)
 		}
 	}
-	if len(announcedIDs) > 0 {
-		startOpening(announcedIDs, announcedRegions)
+	for start := 0; start < len(announcedIDs); start += manifestBatchSize {
+		end := min(start+manifestBatchSize, len(announcedIDs))
+		startOpening(announcedIDs[start:end], announcedRegions[start:end])
 	}
 	for batch := range slices.Chunk(regionIDs, manifestBatchSize) {
 		startOpening(batch, nil)
@@ -91,7 +92,7 @@ func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastor
 	var group sync.WaitGroup
 	loader, startTime := n.server.newRegionLoader(len(regionIDs)), time.Now()
 	for index, regionID := range regionIDs {
-		group.Go(func() {
+		attemptToOpen := func() {
 			err := errNotAssigned
 			if stored[index].Route.GetIncarnation() == n.id {
 				err = n.openRegion(stored[index], loader)
@@ -110,7 +111,13 @@ func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastor
 			}
 			n.opening[regionID] = err
 			failedIDs = append(failedIDs, regionID)
-		})
+		}
+		// A goroutine would queue behind the answers to all polls, which the same catalog version wakes.
+		if n.isLoadedFor(stored[index].Route) {
+			attemptToOpen()
+		} else {
+			group.Go(attemptToOpen)
+		}
 	}
 	group.Wait()
 	n.publishRegions()

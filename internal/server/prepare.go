@@ -123,6 +123,22 @@ func (n *incarnation) findAnnouncedRegion(route *pb.Route) (stored metastore.Reg
 	}, true
 }
 
+// isLoadedFor reports whether takePreparedRegion would return a region for route without waiting.
+func (n *incarnation) isLoadedFor(route *pb.Route) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	prepared := n.prepared[route.GetRegionId()]
+	if prepared == nil || !prepared.isStoredWith(route) {
+		return false
+	}
+	select {
+	case <-prepared.loaded:
+		return prepared.opened != nil
+	default:
+		return false
+	}
+}
+
 // takePreparedRegion waits for the region of route to load, if it was prepared. It discards
 // that of a move that failed, and that of a failed takeover unless the log has ended as announced.
 func (n *incarnation) takePreparedRegion(route *pb.Route) *region.Region {

@@ -65,19 +65,27 @@ func NewRepairer(store *Store, listRegions func() []Region) *Repairer {
 // Run collects inventories and repairs until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
 	for {
-		membershipChanged := r.store.config.Membership.WatchServers()
+		membershipChanged, servers := r.store.config.Membership.WatchServers(), r.store.config.Membership.ListServers()
 		interval := r.runRound(ctx)
 		if !clock.Sleep(ctx, minInventoryInterval) {
 			return
 		}
 		select {
 		case <-membershipChanged:
+			// After a fence, the takeover needs the processors and the disks first.
+			if slices.ContainsFunc(servers, r.hasDeparted) && !clock.Sleep(ctx, minInventoryInterval) {
+				return
+			}
 		case <-r.inventoryRequests:
 		case <-time.After(interval):
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (r *Repairer) hasDeparted(server *pb.Server) bool {
+	return server.Live && !r.store.isLive(server.Id)
 }
 
 // runRound repairs the regions with the fewest copies first, and returns the
