@@ -131,6 +131,11 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 	for _, change := range changes.Regions {
 		x.setRegion(change.Old, false)
 		x.setRegion(change.New, true)
+		// An activation keeps the file references, of which a region may have hundreds.
+		if !slices.Equal(change.Old.Manifest.ListAllFiles(), change.New.Manifest.ListAllFiles()) {
+			x.regionsByHolder.setHolders(change.Old.Manifest, change.ID, false)
+			x.regionsByHolder.setHolders(change.New.Manifest, change.ID, true)
+		}
 		x.updateFormerOwner(change.Old.Route, change.New)
 		if change.Old.Route == change.New.Route {
 			continue
@@ -145,7 +150,7 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 	}
 }
 
-// setRegion adds region to every index, or removes it.
+// setRegion adds region to every index but regionsByHolder, or removes it.
 func (x *index) setRegion(region metastore.Region, isPresent bool) {
 	route := region.Route
 	if route == nil {
@@ -160,7 +165,6 @@ func (x *index) setRegion(region metastore.Region, isPresent bool) {
 	for _, source := range region.Manifest.Logs {
 		x.regionsByLog.setMembership(source.Incarnation, route.RegionId, isPresent)
 	}
-	x.regionsByHolder.setHolders(region.Manifest, route.RegionId, isPresent)
 	schema := schemaID{route.TableId, region.Manifest.Schema.GetVersion()}
 	if isPresent {
 		x.schemaCounts[schema]++
