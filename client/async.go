@@ -90,7 +90,7 @@ func (a *asyncCall) startRequest(validationErr error) {
 		return
 	}
 	destination, _ := a.table.client.router.cache.Load().findRoute(a.table.name, a.target)
-	if destination.server.connection == nil || a.ctx.Err() != nil {
+	if destination.server.connection == nil || a.ctx.Err() != nil || a.write.checkTarget(destination.target) != nil {
 		go a.retryRequest(nil)
 		return
 	}
@@ -118,10 +118,13 @@ func (a *asyncCall) handleFirstResult(payload []byte, err error) {
 	switch client := a.table.client; {
 	case err == nil:
 		a.finishRequest(payload, nil)
-	case a.method != rpc.MethodMutate && errors.Is(err, errRerouted) && client.router.cache.Load().isRerouted(a.table.name, &a.first.destination):
-		// A failover reroutes many reads at once, and a goroutine would double the cost of each resend.
+	case errors.Is(err, errRerouted) && client.router.cache.Load().isRerouted(a.table.name, &a.first.destination):
+		// A failover reroutes many requests at once, and a goroutine would double the cost of each resend.
 		a.recordFailedAttempt(&a.first.attempt, err)
-		a.lastErr = err
+		if a.method == rpc.MethodMutate {
+			a.write.recordFailure(a.first.destination.target, err, &client.requestIDs) // It refuses no retry after errRerouted.
+		}
+		a.lastErr = selectCause(a.lastErr, err)
 		client.retryCount.Add(1)
 		a.startRequest(nil)
 	default:
