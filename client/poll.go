@@ -254,10 +254,14 @@ func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpda
 }
 
 // scheduleDisconnect ends the other calls to a failed server. It lets the rerouted requests of all clients go first.
+// A server that answers a probe was only slow or stalled, and keeps the connection: its return then costs no handshake.
 // If the server has returned meanwhile, a connection without progress may still lead to the failed process.
 func (p *poller) scheduleDisconnect(serverID uint64, connection *rpc.Client) {
 	progress := connection.GetProgress()
-	time.AfterFunc(drawRenewalDelay(), func() {
+	time.AfterFunc(drawRenewalDelay()/2+minRenewalDelay/2, func() {
+		if !connection.IsConnected() || probeServer(p.router.ctx, connection, maxRenewalDelay/2) == nil {
+			return
+		}
 		if server := p.router.cache.Load().servers[serverID]; !server.isLive || server.connection != connection || connection.GetProgress() == progress {
 			connection.Disconnect()
 		}

@@ -364,3 +364,22 @@ func TestStallThatHasEndedCausesNoProbe(t *testing.T) {
 		require.Equal(t, initialProbeCount, cluster.probeCount.Load())
 	})
 }
+
+func TestClientKeepsItsConnectionToAFencedServerThatAnswers(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		cluster.putRows("a", "b")
+		table := openPollingTables(t, cluster, 1)[0]
+		requireValue(t, table, "b", "b")
+		connection := table.client.router.cache.Load().servers[2].connection
+		lost, err := connection.Connect(t.Context())
+		require.NoError(t, err)
+		cluster.recoverServer(2)
+		time.Sleep(2 * maxRenewalDelay)
+		require.False(t, table.client.router.cache.Load().servers[2].isLive)
+		select {
+		case <-lost:
+			require.Fail(t, "the client has closed the connection")
+		default:
+		}
+	})
+}
