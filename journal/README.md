@@ -108,6 +108,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [The CPU time of an idle node](idle-cost.md)
 - [Overload](overload.md)
 - [Goodput under overload](goodput.md)
+- [Refusing reads before gRPC parses them](gateway-shedding.md)
 - [Admission by memory](admission.md)
 - [The memory ledger](memory-ledger.md)
 - [The catalog's range map](catalog-range-map.md)

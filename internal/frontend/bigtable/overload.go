@@ -1,7 +1,7 @@
 package bigtable
 
 import (
-	"context"
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +23,7 @@ const (
 	// The gateway is full from fullCallCount calls. If it stays so while minTurnoverCount succeed, which in a stall none
 	// does, reads are shed for sheddingDuration, from maxSheddingCallCount calls.
 	fullCallCount, minTurnoverCount        = maxCallCount * 9 / 10, 2 * maxCallCount
-	maxSheddingCallCount, sheddingDuration = 1000, time.Second
+	maxSheddingCallCount, sheddingDuration = 1000, 5 * time.Second
 	// They are also shed after half of their timeout in the socket, and once that has happened, after maxSheddingDelay.
 	maxSheddingDelay = 250 * time.Millisecond
 	// overloadMemory is how long a full gateway or a late read counts as evidence of overload.
@@ -31,8 +31,9 @@ const (
 )
 
 var (
-	errTooManyCalls = status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
-	errShedRead     = status.Error(codes.ResourceExhausted, "the gateway is overloaded")
+	errTooManyCalls     = status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
+	tooManyCallsRefusal = pingconn.NewRefusal(codes.Unavailable, status.Convert(errTooManyCalls).Message())
+	shedReadRefusal     = pingconn.NewRefusal(codes.ResourceExhausted, "the gateway is overloaded")
 )
 
 // readShedder decides which reads to refuse.
@@ -48,24 +49,25 @@ type readShedder struct {
 	fullSuccessCount int64
 }
 
-// checkOverload runs at the headers of a call, on the goroutine that reads its connection.
-func (s *Server) checkOverload(ctx context.Context, fullMethodName string) error {
-	if fullMethodName != bigtablepb.Bigtable_ReadRows_FullMethodName {
+// checkCall is a pingconn.CheckCall. It leaves a write to admitCall, because its status depends on its earlier attempts.
+func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
+	callCount := max(call.OpenCallCount, s.callCount.Load()) // A handler can outlast its stream.
+	switch {
+	case call.FullMethodName != bigtablepb.Bigtable_ReadRows_FullMethodName:
+		return nil
+	case s.shouldShed(callCount, call.ReadDelay, cmp.Or(call.Timeout, client.DefaultTimeout)):
+		s.callDurations.WithLabelValues("ReadRows", codes.ResourceExhausted.String()).Observe(0)
+		return shedReadRefusal
+	case callCount >= maxCallCount:
+		s.callDurations.WithLabelValues("ReadRows", codes.Unavailable.String()).Observe(0)
+		return tooManyCallsRefusal
+	default:
 		return nil
 	}
-	timeout := client.DefaultTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = max(time.Until(deadline), 0)
-	}
-	if !s.shouldShed(pingconn.GetConn(ctx).GetReadDelay(), timeout) {
-		return nil
-	}
-	s.callDurations.WithLabelValues("ReadRows", codes.ResourceExhausted.String()).Observe(0)
-	return errShedRead
 }
 
-func (r *readShedder) shouldShed(readDelay, timeout time.Duration) bool {
-	callCount, isLate := r.callCount.Load(), readDelay > timeout/2
+func (r *readShedder) shouldShed(callCount int64, readDelay, timeout time.Duration) bool {
+	isLate := readDelay > timeout/2
 	if callCount < maxSheddingCallCount && !isLate && readDelay <= maxSheddingDelay {
 		return false
 	}
@@ -80,8 +82,8 @@ func (r *readShedder) shouldShed(readDelay, timeout time.Duration) bool {
 		if now >= r.fullEnd {
 			r.fullSuccessCount = r.successCount.Load()
 		}
-		if r.fullEnd = now + overloadMemory; r.successCount.Load()-r.fullSuccessCount >= minTurnoverCount {
-			r.sheddingEnd = now + sheddingDuration
+		if r.fullEnd = max(r.fullEnd, now+overloadMemory); r.successCount.Load()-r.fullSuccessCount >= minTurnoverCount {
+			r.sheddingEnd, r.fullEnd = now+sheddingDuration, now+sheddingDuration+overloadMemory
 		}
 	}
 	return callCount >= maxSheddingCallCount && now < r.sheddingEnd

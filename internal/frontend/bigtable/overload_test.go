@@ -38,11 +38,11 @@ func TestOnlyALastingOverloadShedsReads(t *testing.T) {
 func TestReadIsShedAfterHalfOfItsTimeoutInTheSocket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shedder := readShedder{startTime: time.Now()}
-		require.False(t, shedder.shouldShed(time.Second, 2*time.Second))
-		require.True(t, shedder.shouldShed(time.Second+1, 2*time.Second))
-		require.True(t, shedder.shouldShed(maxSheddingDelay+1, 2*time.Second))
-		require.False(t, shedder.shouldShed(maxSheddingDelay, 2*time.Second))
+		require.False(t, shedder.shouldShed(0, time.Second, 2*time.Second))
+		require.True(t, shedder.shouldShed(0, time.Second+1, 2*time.Second))
+		require.True(t, shedder.shouldShed(0, maxSheddingDelay+1, 2*time.Second))
+		require.False(t, shedder.shouldShed(0, maxSheddingDelay, 2*time.Second))
 		time.Sleep(overloadMemory)
-		require.False(t, shedder.shouldShed(time.Second, 2*time.Second))
+		require.False(t, shedder.shouldShed(0, time.Second, 2*time.Second))
 	})
 }

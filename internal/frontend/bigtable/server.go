@@ -135,7 +135,7 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 	if config.TLS != nil {
 		security = credentials.NewTLS(config.TLS)
 	}
-	s.rpcServer = grpc.NewServer(append(s.listTransportOptions(), grpc.Creds(pingconn.WrapCredentials(security)))...)
+	s.rpcServer = grpc.NewServer(append(s.listTransportOptions(), grpc.Creds(pingconn.WrapCredentials(security, s.checkCall)))...)
 	s.registerService(bigtablepb.Bigtable_ServiceDesc, &dataService{Server: s})
 	s.registerService(adminpb.BigtableTableAdmin_ServiceDesc, &adminService{Server: s})
 	s.registerService(adminpb.BigtableInstanceAdmin_ServiceDesc, &instanceService{})
@@ -154,10 +154,7 @@ func (s *Server) listTransportOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(passthroughCodec{encoding.GetCodecV2("proto")}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
-		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			if err := s.checkOverload(ctx, info.FullMethodName); err != nil {
-				return ctx, err
-			}
+		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 			// The Node client takes a stream that is reset with CANCEL for one that has all its rows.
 			if hasUserAgent(ctx, nodeUserAgent) {
 				pingconn.GetConn(ctx).AvoidCancelCode()
@@ -204,6 +201,7 @@ func (s *Server) registerService(description grpc.ServiceDesc, service any) {
 	}
 	for index, method := range streams {
 		streams[index].Handler = func(service any, stream grpc.ServerStream) error {
+			growStack(false)
 			startTime := time.Now()
 			result := convertCallError(stream.Context(), s.admitCall(method.Handler, service, stream))
 			s.callDurations.WithLabelValues(method.StreamName, result.Code().String()).Observe(time.Since(startTime).Seconds())
@@ -212,6 +210,16 @@ func (s *Server) registerService(description grpc.ServiceDesc, service any) {
 	}
 	description.Methods, description.Streams = nil, streams
 	s.rpcServer.RegisterService(&description, service)
+}
+
+// growStack gives a new goroutine the stack of a get at once. Growing in steps, with more frames to
+// adjust, took an eighth of an overloaded gateway's time. Without shouldClear, the frame costs nothing else.
+//
+//go:noinline
+func growStack(shouldClear bool) {
+	if shouldClear {
+		runtime.KeepAlive(new([callOverheadBytes]byte))
+	}
 }
 
 func (s *Server) convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {

@@ -32,5 +32,15 @@ func init() {
 			"server/queue.go", "limiter.AcquireInTime(from.ctx, terms,", "limiter.AcquireInTime(from.ctx, admission.Terms{},",
 			"server", "ExpiredBatch",
 		},
+		{
+			"overload: gRPC decodes the header block of a refused call",
+			"frontend/bigtable/pingconn/refusal.go", "append(f.carriedBlocks, block...),", "f.carriedBlocks,",
+			"frontend/bigtable/pingconn", "ServedCallsKeepTheirHeaders",
+		},
+		{
+			"overload: a gateway refuses no write at its headers",
+			"frontend/bigtable/overload.go", "case call.FullMethodName != bigtablepb.Bigtable_ReadRows_FullMethodName:", "case call.FullMethodName == bigtablepb.Bigtable_PingAndWarm_FullMethodName:",
+			"frontend/bigtable", "OnlyALastingOverload",
+		},
 	}...)
 }

@@ -48,7 +48,7 @@ func TestRecordIsSyncedBeforeItsWriteIsSent(t *testing.T) {
 			return stream.SendMsg(&emptypb.Empty{})
 		}
 		listener := bufconn.Listen(1 << 16)
-		server := grpc.NewServer(grpc.Creds(pingconn.WrapCredentials(insecure.NewCredentials())), grpc.UnknownServiceHandler(handleCall))
+		server := grpc.NewServer(grpc.Creds(pingconn.WrapCredentials(insecure.NewCredentials(), func(pingconn.Call) pingconn.Refusal { return nil })), grpc.UnknownServiceHandler(handleCall))
 		go func() { _ = server.Serve(listener) }()
 		defer server.Stop()
 		connection, err := grpc.NewClient("passthrough:///gateway", grpc.WithTransportCredentials(insecure.NewCredentials()),

@@ -17,9 +17,6 @@ type readBacklog struct {
 	delay     time.Duration
 }
 
-// GetReadDelay returns a lower bound of the time for which the current call has waited to be read. It is only for a tap handle, which runs on the goroutine that reads.
-func (c *Conn) GetReadDelay() time.Duration { return c.backlog.delay }
-
 func (c *Conn) recordRead(hasWaited bool) {
 	if c.backlog.isBehind = true; hasWaited {
 		c.backlog = readBacklog{}

@@ -23,10 +23,13 @@ func TestReadDelayShowsABacklogInTheSocket(t *testing.T) {
 	const minDelay = 5 * time.Millisecond
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer(grpc.Creds(WrapCredentials(insecure.NewCredentials())), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-		if GetConn(ctx).GetReadDelay() >= minDelay {
-			return ctx, status.Error(codes.ResourceExhausted, "late")
+	security := WrapCredentials(insecure.NewCredentials(), func(call Call) Refusal {
+		if call.ReadDelay >= minDelay {
+			return testRefusal
 		}
+		return nil
+	})
+	server := grpc.NewServer(grpc.Creds(security), grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		time.Sleep(minDelay / 10)
 		return ctx, nil
 	}))

@@ -2,6 +2,7 @@
 // does not expose. It wraps each connection above TLS, and follows its frames.
 //
 //   - A ping follows each watched reply. A caller that acknowledges it has read everything before it.
+//   - Calls can be refused before gRPC parses them.
 //   - The server's resets of streams can have another code than CANCEL.
 //   - The server's own acknowledgments are late. A caller pings after a reply, to measure
 //     the link, unless a ping is outstanding. Prompt acknowledgments would therefore add
@@ -27,12 +28,14 @@ import (
 const ackDelay = 250 * time.Millisecond
 
 // WrapCredentials returns credentials that make each connection of a server a Conn.
-func WrapCredentials(base credentials.TransportCredentials) credentials.TransportCredentials {
-	return wrappedCredentials{base}
+func WrapCredentials(base credentials.TransportCredentials, checkCall CheckCall) credentials.TransportCredentials {
+	return wrappedCredentials{base, checkCall, new(atomic.Int64)}
 }
 
 type wrappedCredentials struct {
 	credentials.TransportCredentials
+	checkCall     CheckCall
+	openCallCount *atomic.Int64
 }
 
 func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -41,7 +44,7 @@ func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	if err != nil {
 		return nil, nil, err
 	}
-	conn := newConn(secured)
+	conn := newConn(secured, newCallFilter(w.checkCall, w.openCallCount))
 	if socket, isTCP := socket.(*rawSocket); isTCP {
 		socket.onRead = conn.recordRead
 	}
@@ -53,6 +56,9 @@ type Conn struct {
 	net.Conn
 	replyWatcher
 	peerSettings
+	filter *callFilter
+	// readErr follows the filtered bytes.
+	readErr  error
 	received frameScanner
 	backlog  readBacklog
 	openTime time.Time
@@ -86,9 +92,9 @@ const (
 	StateBroken
 )
 
-func newConn(base net.Conn) *Conn {
+func newConn(base net.Conn, filter *callFilter) *Conn {
 	return &Conn{
-		Conn: base, replyWatcher: replyWatcher{byStream: map[uint32]func(bool){}},
+		Conn: base, filter: filter, replyWatcher: replyWatcher{byStream: map[uint32]func(bool){}},
 		received: frameScanner{skipBytes: len(http2.ClientPreface)}, openTime: time.Now(),
 	}
 }
@@ -131,6 +137,19 @@ func (c *Conn) IsOwnAddress(authority string) bool {
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
+	for c.filter.filtered.Len() == 0 && len(buffer) > 0 {
+		if c.readErr != nil {
+			return 0, c.readErr
+		}
+		var length int
+		length, c.readErr = c.readFrames(buffer)
+		c.filter.filterFrames(buffer[:length], c.backlog.delay)
+	}
+	return c.filter.filtered.Read(buffer)
+}
+
+// readFrames follows the frames as the caller has sent them.
+func (c *Conn) readFrames(buffer []byte) (int, error) {
 	length, err := c.Conn.Read(buffer)
 	c.scanPreface(buffer[:length])
 	// A caller may write an acknowledgment ahead of a reset that it had queued before.
@@ -177,23 +196,49 @@ func (c *Conn) Write(data []byte) (int, error) {
 		time.AfterFunc(ackDelay, func() { c.insertFrame(frame[:]) })
 		return len(data), nil
 	}
-	output := data
+	// c.output replaces data[:copiedBytes].
+	copiedBytes := 0
+	c.output = c.output[:0]
+	copyUpTo := func(offset int) { c.output, copiedBytes = append(c.output, data[copiedBytes:offset]...), offset }
+	replaceCode := func(endOffset int, code http2.ErrCode) {
+		copyUpTo(endOffset)
+		c.output[len(c.output)-1] = byte(code)
+	}
 	c.sent.scanFrames(data, func(head frameHead, endOffset int) {
+		if head.frameType == http2.FrameRSTStream {
+			c.filter.removeCall(head.streamID)
+		}
 		switch {
 		case head.frameType == http2.FrameHeaders && head.flags.Has(http2.FlagHeadersEndStream):
+			c.filter.removeCall(head.streamID)
 			c.awaitAck(head.streamID, nil)
 		case head.frameType == http2.FrameHeaders:
 			if probed, isFound := c.headerProbes.LoadAndDelete(head.streamID); isFound {
 				c.awaitAck(0, probed.(chan struct{}))
 			}
 		case head.frameType == http2.FrameRSTStream && head.value == uint64(http2.ErrCodeCancel) && c.avoidsCancel.Load():
-			c.output = append(c.output[:0], output...)
-			output = c.output
-			output[endOffset-1] = byte(http2.ErrCodeInternal)
+			replaceCode(endOffset, http2.ErrCodeInternal)
+		case head.frameType == http2.FrameRSTStream && head.value == uint64(http2.ErrCodeProtocol):
+			if value, isCarrier := c.filter.refusedCalls.LoadAndDelete(head.streamID); isCarrier {
+				// The status of the carrier's own call must precede the reset. If a part of that is written, the call ends as Internal.
+				calls := value.([]refusedCall)
+				if endOffset >= resetFrameBytes {
+					copyUpTo(endOffset - resetFrameBytes)
+					c.output = appendRefusals(c.output, calls[:1])
+					replaceCode(endOffset, http2.ErrCodeNo)
+				}
+				copyUpTo(endOffset)
+				c.output = appendRefusals(c.output, calls[1:])
+			}
 		case head.frameType == http2.FrameGoAway:
 			c.isDraining.Store(true)
 		}
 	})
+	output := data
+	if copiedBytes > 0 {
+		copyUpTo(len(data))
+		output = c.output
+	}
 	length, err := c.writeWithDueFrames(output)
 	return min(length, len(data)), err
 }
@@ -207,6 +252,7 @@ func (c *Conn) Close() error {
 func (c *Conn) recordClose() {
 	c.state.CompareAndSwap(int32(StateOpen), int32(StateBroken))
 	c.endReplies()
+	c.filter.removeAllCalls()
 }
 
 // SendProbe does not block. The channel is closed when the caller acknowledges a new ping, or the connection ends.

@@ -72,7 +72,7 @@ func TestPingsAndDelayedAcksWaitForTheEndOfAFrame(t *testing.T) {
 		require.NoError(t, http2.NewFramer(&ack, nil).WritePing(true, [8]byte{1}))
 		require.NoError(t, http2.NewFramer(&data, nil).WriteData(1, true, ack.Bytes()))
 		base := &recordingConn{}
-		conn := newConn(base)
+		conn := newConn(base, newTestFilter())
 		writeData := func(part []byte) {
 			length, err := conn.Write(part)
 			require.NoError(t, err)
@@ -108,7 +108,7 @@ func TestUnreadAckConfirmsAReplyAfterAFailedPing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var trailers bytes.Buffer
 		require.NoError(t, http2.NewFramer(&trailers, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true, EndHeaders: true}))
-		conn, reset, isConfirmed := newConn(&recordingConn{}), &resetConn{}, false
+		conn, reset, isConfirmed := newConn(&recordingConn{}, newTestFilter()), &resetConn{}, false
 		conn.WatchReply(1, func(isReceived bool) { isConfirmed = isReceived })
 		_, err := conn.Write(trailers.Bytes())
 		require.NoError(t, err)
