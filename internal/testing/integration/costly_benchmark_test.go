@@ -123,9 +123,9 @@ func (f *costlyFixture) getPeakBytes() (peakBytes uint64) {
 	return peakBytes
 }
 
-func (f *costlyFixture) startLatencyProbe() (stopProbe func() (getP99, putP99 time.Duration)) {
+func (f *fixture) startLatencyProbe() (stopProbe func() (getP99, putP99 time.Duration)) {
 	var output bytes.Buffer
-	probe := exec.CommandContext(f.ctx, os.Args[0])
+	probe := exec.CommandContext(f.t.Context(), os.Args[0])
 	probe.Env, probe.Stdout, probe.Stderr = []string{probeSeedVariable + "=" + strings.Join(f.GetSeeds(), ",")}, &output, os.Stderr
 	input, err := probe.StdinPipe()
 	require.NoError(f.t, errors.Join(err, probe.Start()))

@@ -30,6 +30,7 @@ var (
 	overloadDuration    = flag.Duration("overload-duration", 12*time.Second, "duration of that load")
 	overloadTimeout     = flag.Duration("overload-timeout", 5*time.Second, "timeout of its calls; 0 for none")
 	overloadClientCount = flag.Int("overload-clients", 64, "number of its clients")
+	overloadCoreCount   = flag.Int("overload-cores", 1, "cores that its nodes share")
 )
 
 const (
@@ -48,8 +49,8 @@ func runOnGoroutine(call func(ctx context.Context, clientIndex int) error) start
 }
 
 // BenchmarkOverload offers each kind of call at a multiple of the capacity, the best rate of closed loops with up to 200 ms of work in flight.
-// All nodes share the first core and the callers get the others. It reports the goodput of the load's
-// second half, the latency of gets beside it, and that of the same calls from 2 s after it. Goodput and the offered load are
+// All nodes share the first cores and the callers get the others. It reports the goodput of the load's
+// second half, the latency of gets beside it from this process and from another, and that of the same calls from 2 s after it. Goodput and the offered load are
 // relative to the highest rate seen, because the open loop can exceed the closed ones. See journal/goodput.md.
 func BenchmarkOverload(b *testing.B) {
 	cores, ownPID := listAllowedCores(b), strconv.Itoa(os.Getpid())
@@ -66,8 +67,8 @@ func BenchmarkOverload(b *testing.B) {
 			for index := range tables {
 				tables[index] = f.openClient().Table(tableName).WithRowReuse()
 			}
-			f.pinNodes(cores[:1], f.listAllNames()...)
-			pinProcess(b, ownPID, cores[1:]...)
+			f.pinNodes(cores[:*overloadCoreCount], f.listAllNames()...)
+			pinProcess(b, ownPID, cores[*overloadCoreCount:]...)
 			f.measureOverload(b, f.newOverloadCall(kind, tables), f.newOverloadCall("get", tables))
 		})
 	}
@@ -169,7 +170,7 @@ func (l *openLoop) getPercentile(percent int) float64 {
 	return l.latencies[len(l.latencies)*percent/100].Seconds() * 1000
 }
 
-// measureCapacity returns the calls a second of a closed loop.
+// measureCapacity returns the calls a second of a closed loop. They have the timeout of the load, which costs a gateway timers.
 func measureCapacity(b *testing.B, call startCall, callerCount int) float64 {
 	const warmupDuration, duration = time.Second, 3 * time.Second
 	var callers sync.WaitGroup
@@ -178,10 +179,12 @@ func measureCapacity(b *testing.B, call startCall, callerCount int) float64 {
 	for index := range callerCount {
 		callers.Go(func() {
 			for done := make(chan error, 1); time.Since(start) < warmupDuration+duration; {
-				call(b.Context(), index%*overloadClientCount, func(err error) { done <- err })
+				ctx, cancel := newOverloadContext(b)
+				call(ctx, index%*overloadClientCount, func(err error) { done <- err })
 				if assert.NoError(b, <-done) && time.Since(start) > warmupDuration {
 					successCount.Add(1)
 				}
+				cancel()
 			}
 		})
 	}
@@ -197,6 +200,7 @@ func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
 	}
 	var before, load, gets, after openLoop
 	before.offerCalls(b, call, capacity/5, calmDuration)
+	stopProbe, previousCPUTime := f.startLatencyProbe(), getCPUTime(b)
 	var group sync.WaitGroup
 	group.Go(func() { load.offerCalls(b, call, *overloadFactor*capacity, *overloadDuration) })
 	group.Go(func() { gets.offerCalls(b, get, getRate, *overloadDuration) })
@@ -211,6 +215,9 @@ func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
 	go func() { states <- f.sampleStates(*overloadDuration / 2) }()
 	group.Wait()
 	goodput := float64(load.successCount.Load()-firstHalfCount) / time.Since(start).Seconds()
+	b.ReportMetric((getCPUTime(b)-previousCPUTime).Seconds()/overloadDuration.Seconds(), "caller-cores")
+	otherProcessP99, _ := stopProbe()
+	b.ReportMetric(otherProcessP99.Seconds()*1000, "other-process-get-p99-ms")
 	peakRate = max(peakRate, goodput)
 	b.ReportMetric(100*goodput/peakRate, "goodput-%")
 	new(openLoop).offerCalls(b, call, capacity/5, calmDelay)
@@ -225,6 +232,12 @@ func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
 	b.ReportMetric(float64(gets.failureCount.Load()+after.failureCount.Load()), "other-failures")
 	b.ReportMetric(0, "ns/op")
 	b.Log("states:", <-states)
+}
+
+func getCPUTime(t testing.TB) time.Duration {
+	var usage unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (f *fixture) sampleStates(duration time.Duration) (states []string) {

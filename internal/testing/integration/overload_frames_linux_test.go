@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"io"
 	"math"
@@ -23,8 +24,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 )
 
-// frameConnectionCount is the size of the pool of Google's Go client.
-const frameConnectionCount = 4
+// The default is the size of the pool of Google's Go client.
+var frameConnectionCount = flag.Int("overload-connections", 4, "connections of BenchmarkOverload/gateway_frames, at most -overload-clients")
 
 // frameCaller sends gets to a gateway as Google's Go client does, with a queue that has no limit. That client costs
 // several times what the gateway does, so a few cores of it cannot overload one.
@@ -45,7 +46,7 @@ type frameCall struct {
 }
 
 func (f *fixture) newFrameCall() startCall {
-	var callers [frameConnectionCount]*frameCaller
+	callers := make([]*frameCaller, *frameConnectionCount)
 	for index := range callers {
 		socket, err := net.Dial("tcp", f.GetGatewayAddress())
 		require.NoError(f.t, err)
