@@ -84,6 +84,9 @@ func requireSample(f *fixture, sampleDirectory string) {
 		requireChangeSample(f, sampleDirectory)
 		requireReplicaSample(f)
 	}
+	if !release.LessThan(semver.Version{Minor: 6}) {
+		requireReadingsSample(f, sampleDirectory)
+	}
 }
 
 func TestWriteSample(t *testing.T) {
@@ -104,7 +107,8 @@ func TestWriteSample(t *testing.T) {
 	writeAggregateSample(f)
 	writeReplicaSample(f)
 	writeChangeSample(f, *sampleOutputDirectory)
-	for _, name := range []string{ingestedTableName, aggregateTableName, changedTableName} {
+	writeReadingsSample(f, *sampleOutputDirectory)
+	for _, name := range []string{ingestedTableName, aggregateTableName, changedTableName, readingsTableName} {
 		regions, err := f.client.Table(name).ListRegions(t.Context())
 		require.NoError(t, err)
 		require.Positive(t, regions[0].MemtableBytes, name)
@@ -115,6 +119,11 @@ func TestWriteSample(t *testing.T) {
 		require.Greater(t, int(region.FileCount), 1)
 		require.Positive(t, region.MemtableBytes)
 	}
+	// Two servers cannot flush, so the activation of this failover stays in the metastore.
+	failedOwner := regions[0].Server
+	require.NoError(t, f.KillNode(failedOwner))
+	requireSampleTable(t, f.table)
+	require.NotEqual(t, failedOwner, f.findOwner(nil))
 	require.NoError(t, f.KillAll())
 	archiveNodes(f, filepath.Join(*sampleOutputDirectory, "nodes.zip"))
 }
