@@ -1,6 +1,6 @@
 # The main job on the way to 0.6.0
 
-**Result.** At ten times the load, two runs on a calm host had 22% and 4% of the slow reads of 0.5.0's one such run, so the target of a tenth is met in one of them. They had about a quarter of its calm p99s, and under a sixth of its longest read at a crash. The servers take an eighth less CPU, against a target of a half. In a third run, on a contended host, over half of the reads were slow. At the brief's load, an earlier commit had a seventh of the slow reads, and 15 to 17 ms at a crash.
+**Result.** At ten times the load, two runs on a calm host had 22% and 4% of the slow reads of 0.5.0's one such run, so the target of a tenth is met in one of them. They had about a quarter of its calm p99s, and under a sixth of its longest read at a crash. The servers take an eighth less CPU, against a target of a half. In a third run, on a contended host, over half of the reads were slow. At the brief's load, an earlier commit had a seventh of the slow reads, and 15 to 17 ms at a crash. [Aged servers](#aged-servers) with a crash and a silent machine have half of the slow reads.
 
 Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC cores. In the completed runs no reply was wrong, no request failed, and no server was fenced falsely. In a run marked *, the host withheld over 20 CPU-seconds. The machine differs between comparisons, and 0.5.0's own slow reads range from 78,000 to 162,000 without that mark, so only figures of one table compare.
 
@@ -80,6 +80,30 @@ The silent machine and the sections from [the brief's load](#the-briefs-load) on
 | Calm read p99, ms | 1.34; 0.98; 0.95 | 0.94; 0.88; 0.81 | |
 | Calm append p99, ms | 6.2; 4.7; 4.7 | 4.7; 4.6; 4.2 | |
 | Server cores | 4.05; 3.59; 3.72 | 3.85; 3.66; 3.47 | |
+
+## Aged servers
+
+`regiondb bench --workload workloads/kobalt-aged.json --sample-final-scan 100`, each side with its own generator and client. The file was shortened to 50 s, and its fault replaced by a 5 s `pause` at 15 s and a `kill` at 40 s. They hit server-3 and server-5, each with 249 to 261 MiB of unflushed log. `kobalt-deep.json` was not run.
+
+| | 0.5.0 | 74eea8e2 |
+| --- | --- | --- |
+| Slow reads of 1.25 million | 530; 524; 631 | 290; 254; 288 |
+| Of the silent server's regions | 330; 330; 375 | 238; 219; 238 |
+| Of the crashed server's regions | 167; 155; 153 | 43; 29; 42 |
+| In calm seconds | 27; 26; 102 | 9; 3; 8 |
+| Longest read with the silent machine, ms | 83; 101; 104 | 80; 71; 71 |
+| Longest read at the crash, ms | 38; 34; 34 | 21; 18; 19 |
+| Catalog requests of 400 clients at the crash | 480; 484; 491 | **558; 592; 547** |
+| Calm read p99, ms | 1.66; 1.41; 1.46 | 1.31; 1.08; 1.17 |
+| Calm read p99.9, ms | 4.0; 3.9; 4.4 | 3.7; 3.7; 3.8 |
+| Calm write p99, ms | 6.8; 6.2; 6.4 | 6.2; 5.7; 5.9 |
+| Server cores | 5.65; 4.97; 4.92 | 5.04; 4.53; 4.50 |
+| Peak resident memory, MiB | 6,546; 6,573; 6,468 | 4,263; 4,354; 4,317 |
+| Read from disk, GiB | 8.0; 8.0; 8.0 | 4.0; 4.0; 4.3 |
+| Loading 450 million rows, s | 75; 73; 68 | 80; 60; 63 |
+| Seconds that the virtual CPUs waited for the host, with the preload | 21; 2.6; 1.5 | 166; 1.4; 2.1 |
+
+Only the catalog requests are worse, by a sixth, which was not traced. The silent machine now causes 82 to 86% of the slow reads. Its outage is about 50 ms longer than a crash's, which is the time to detect it.
 
 ## Writes of one server
 
