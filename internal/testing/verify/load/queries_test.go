@@ -2,6 +2,7 @@ package load
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -57,6 +58,9 @@ func TestExpiryIsNeitherEarlyNorLateNorUndone(t *testing.T) {
 	require.ErrorIs(t, r.checkResults(shape, nil, 8, 9), errWrongAnswer)
 	require.ErrorIs(t, r.checkResults(shape, present, 21, 22), errWrongAnswer)
 	require.NoError(t, r.checkResults(shape, present, 15, 16))
+	r.raisedPeriods = [][2]time.Duration{{3, 5}, {19, 25}, {26, notAcknowledged}}
+	require.NoError(t, r.checkResults(shape, present, 24, 25))
+	require.ErrorIs(t, r.checkResults(shape, present, 27, 28), errWrongAnswer)
 	require.NoError(t, r.checkResults(shape, nil, 12, 14))
 	require.NoError(t, r.checkResults(shape, present, 13, 16))
 	require.ErrorIs(t, r.checkResults(shape, present, 15, 16), errWrongAnswer)

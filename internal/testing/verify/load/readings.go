@@ -30,11 +30,10 @@ const (
 	maxRunLength = 150
 	// readingPeriod is the mean pause of a writer or reader of readings, in think times.
 	readingPeriod = 4
-	// The family's TTL varies from tableTTL to maxExtraTTL above it. A write of expiring cells is dated
-	// so that they reach tableTTL within maxLifetime. docs/data-model.md allows them maxExpiryDelay more.
-	maxExtraTTL, maxLifetime, maxExpiryDelay = 2 * time.Second, 4 * time.Second, time.Second
-	// schemaChangePeriod is the mean pause between changes of the TTL, in think times.
-	schemaChangePeriod = 100
+	// Expiring cells are dated so that they reach tableTTL within maxLifetime. docs/data-model.md allows them maxExpiryDelay more.
+	maxLifetime, maxExpiryDelay = 4 * time.Second, time.Second
+	// schemaChangePeriod is the mean pause before the TTL is raised and lowered again, in think times.
+	schemaChangePeriod = 150
 	// notAcknowledged is the return time of a write that may still apply.
 	notAcknowledged = time.Duration(math.MaxInt64)
 )
@@ -51,7 +50,7 @@ var meterSchema = client.TableSchema{Key: "{id:4}", Family: readingFamily, Colum
 type readingWrite struct {
 	value                int64
 	callTime, returnTime time.Duration
-	// isExpiry marks the expiry of the previous write, as a deletion between its earliest and latest time.
+	// isExpiry marks the expiry of the previous write, as a deletion between its earliest and latest time under tableTTL.
 	isExpiry bool
 }
 
@@ -75,6 +74,8 @@ type readings struct {
 	hasSchema                 atomic.Bool
 	mutex                     sync.Mutex
 	writes                    [meterCount * timeCount][]readingWrite
+	// raisedPeriods has the start and end of each period in which the TTL may be above tableTTL, in order.
+	raisedPeriods [][2]time.Duration
 }
 
 func getReadingSeconds(timeIndex int) int64 {
@@ -138,24 +139,33 @@ func (l *Load) startReadings(ctx context.Context, forkRandom func() *rand.Rand) 
 	return nil
 }
 
-// runSchemaChanges alters the TTL of family, and sends queries without a pause meanwhile. Only until
-// the compaction that follows does a read merge the earlier files under the earlier limits.
+// runSchemaChanges raises the TTL of family, which must restore no expired cell, and lowers it again. It sends queries without a
+// pause meanwhile, because only until the compaction that follows does a read merge the earlier files under the earlier limits.
 func (r *readings) runSchemaChanges(ctx context.Context, table *client.Table, family client.Family, random *rand.Rand) {
-	database := sql.NewDatabase(r.load.administrator)
+	database, hasFailedChange := sql.NewDatabase(r.load.administrator), false
 	for clock.Sleep(ctx, drawPause(random, schemaChangePeriod*r.load.options.ThinkTime)) {
-		family.TTL = tableTTL + drawPause(random, maxExtraTTL/2).Truncate(time.Millisecond)
+		r.mutex.Lock()
+		r.raisedPeriods = append(r.raisedPeriods, [2]time.Duration{r.load.recorder.getTime(), notAcknowledged})
+		r.mutex.Unlock()
 		queryCtx, endQueries := context.WithCancel(ctx)
-		var change sync.WaitGroup
-		change.Go(func() {
+		var changes sync.WaitGroup
+		changes.Go(func() {
 			defer endQueries()
-			r.load.runRegionAction("alter", r.tableName, func(ctx context.Context) error {
-				return table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{family}})
-			})
+			for _, family.TTL = range []time.Duration{2 * tableTTL, tableTTL} {
+				hasFailedChange = !r.load.runRegionAction("alter", r.tableName, func(ctx context.Context) error {
+					return table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{family}})
+				}) || hasFailedChange
+			}
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			if !hasFailedChange { // A failed one may still apply.
+				r.raisedPeriods[len(r.raisedPeriods)-1][1] = r.load.recorder.getTime()
+			}
 		})
 		for clock.Sleep(queryCtx, time.Millisecond) {
 			r.sendQuery(ctx, r.load.administrator, database, random, 0)
 		}
-		change.Wait()
+		changes.Wait()
 	}
 }
 
@@ -225,7 +235,7 @@ func (r *readings) writeRun(ctx context.Context, table *client.Table, firstIndex
 		if added := rows[offset][previousLengths[offset]:]; result.Err == nil {
 			added[0].returnTime = r.load.recorder.getTime()
 			if kind == runExpiring {
-				added[1].returnTime = max(added[0].returnTime, callTime+lifetime+maxExtraTTL+maxExpiryDelay+clockError)
+				added[1].returnTime = max(added[0].returnTime, callTime+lifetime+maxExpiryDelay+clockError)
 			}
 		} else if !errors.Is(result.Err, client.ErrOutcomeUnknown) {
 			rows[offset] = rows[offset][:previousLengths[offset]]
@@ -240,17 +250,30 @@ func (r *readings) appendPossibleValues(values []int64, index int, callTime, ret
 		if write.callTime <= returnTime {
 			values = append(values, write.value)
 		}
-		if write.returnTime < callTime {
+		if r.getLatestTime(write) < callTime {
 			break
 		}
 	}
 	return values
 }
 
+// getLatestTime returns the time by which write has applied. A raised TTL postpones an expiry. The caller holds mutex.
+func (r *readings) getLatestTime(write readingWrite) time.Duration {
+	latest := write.returnTime
+	if write.isExpiry {
+		for _, period := range r.raisedPeriods {
+			if period[0] <= latest {
+				latest = max(latest, period[1])
+			}
+		}
+	}
+	return latest
+}
+
 // recordExpiry follows a query that omitted row index, and whose possible values had one deletion. If that
 // is the expiry of the row's last write, then no query after returnTime may return that write. The caller holds mutex.
 func (r *readings) recordExpiry(index int, returnTime time.Duration) {
 	if last := &r.writes[index][len(r.writes[index])-1]; last.isExpiry && last.callTime <= returnTime && last.returnTime != notAcknowledged {
-		last.returnTime = min(last.returnTime, returnTime)
+		last.returnTime, last.isExpiry = min(r.getLatestTime(*last), returnTime), false
 	}
 }
