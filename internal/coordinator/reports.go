@@ -184,7 +184,8 @@ func (s *sampler) collectSamples(ctx context.Context, maxAge time.Duration) map[
 func (s *sampler) listRatedRegions(incarnation uint64) (rated []planning.RatedRegion) {
 	sample := s.latestSamples.Get(incarnation)
 	for _, region := range s.tracker.listOwnedRegions(incarnation) {
-		rated = append(rated, planning.RatedRegion{Region: region, RequestRate: sample.getRegion(region.Route.RegionId, region.Route.Epoch).load.getRate()})
+		reported := sample.getRegion(region.Route.RegionId, region.Route.Epoch)
+		rated = append(rated, planning.RatedRegion{Region: region, RequestRate: reported.load.getRate(), StandbyServerID: reported.GetStandbyServerId()})
 	}
 	return rated
 }

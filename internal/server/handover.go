@@ -55,7 +55,10 @@ func (n *incarnation) handOverRegions() (movedCount int, err error) {
 	}
 	for {
 		regions := n.index.Load().sorted
-		_, errs := syncutil.CallEach(regions, handoverStreamCount, n.handOverToSuccessor)
+		targetIDs := n.selectHandoverTargets(regions)
+		_, errs := syncutil.CallEach(regions, handoverStreamCount, func(owned *ownedRegion) (*pb.Empty, error) {
+			return n.handOverToSuccessor(owned, targetIDs[owned])
+		})
 		errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 		movedCount += len(regions) - len(errs)
 		if len(errs) == len(regions) || n.ctx.Err() != nil {
@@ -64,29 +67,60 @@ func (n *incarnation) handOverRegions() (movedCount int, err error) {
 	}
 }
 
-func (n *incarnation) handOverToSuccessor(owned *ownedRegion) (*pb.Empty, error) {
+// selectHandoverTargets gives each region to the server with its standby, or above the limit of that one to the
+// candidate with the fewest regions. The regions without a choice count first.
+func (n *incarnation) selectHandoverTargets(regions []*ownedRegion) map[*ownedRegion]uint64 {
+	s, snapshot := n.server, n.server.catalog.GetSnapshot()
+	regionCount, ownedCounts, targetIDs := 0, map[uint64]int{}, map[*ownedRegion]uint64{}
+	for _, table := range snapshot.ListTables() {
+		for route := range snapshot.IterateRoutes(table.Id) {
+			regionCount++
+			ownedCounts[route.ServerId]++
+		}
+	}
+	limit := placement.ComputeSuccessorLimit(regionCount, len(slices.DeleteFunc(snapshot.ListServers(), s.isExcludedAsSuccessor)))
+	for _, hasChoice := range []bool{false, true} {
+		for _, owned := range regions {
+			candidates := s.listSuccessorCandidates(owned)
+			if len(candidates) == 0 || len(candidates) > 1 != hasChoice {
+				continue
+			}
+			targetID := n.feeder.getStandbyServerID(owned)
+			if !containsServer(candidates, targetID) {
+				targetID = s.selectSuccessor(owned, candidates)
+			}
+			if ownedCounts[targetID] >= limit {
+				targetID = slices.MinFunc(candidates, func(a, b *pb.Server) int { return cmp.Compare(ownedCounts[a.Id], ownedCounts[b.Id]) }).Id
+			}
+			targetIDs[owned] = targetID
+			ownedCounts[targetID]++
+		}
+	}
+	return targetIDs
+}
+
+func (n *incarnation) handOverToSuccessor(owned *ownedRegion, successorID uint64) (*pb.Empty, error) {
 	s := n.server
-	successor := s.directory.GetServer(s.selectSuccessor(owned))
-	if successor == nil || !n.log.GetHealth().IsWritable {
+	successor := s.catalog.GetSnapshot().GetServer(successorID)
+	if s.isExcludedAsSuccessor(successor) || !n.log.GetHealth().IsWritable {
 		return nil, errors.New("too few servers are live and active")
 	}
 	return s.handOverRegion(n.ctx, &pb.RegionTarget{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}, successor)
 }
 
-// handOverRegion moves a region to another server of its replica set, at a stop or an eviction. It
-// keeps the preferred owner, so that the region returns afterwards.
+// handOverRegion moves a region without copying its files, at a stop or an eviction. It keeps the preferred
+// owner, so that the region returns afterwards. A target outside the replica set joins it, as in a recovery.
 func (s *Server) handOverRegion(ctx context.Context, moved *pb.RegionTarget, target *pb.Server) (*pb.Empty, error) {
 	s.cancelMoveCopies([]*pb.RegionTarget{moved}, true)
 	return s.runTransition([]*pb.RegionTarget{moved}, func(regions []*ownedRegion) error {
 		owned := regions[0]
-		replicaIDs := owned.GetManifest().ReplicaServerIds
-		if target.Id == s.serverID || !slices.Contains(replicaIDs, target.Id) {
-			return rpc.Errorf(rpc.CodeUnavailable, "hand region %d over: server %d is no other member of the replica set %v", moved.RegionId, target.Id, replicaIDs)
+		if target.Id == s.serverID {
+			return rpc.Errorf(rpc.CodeUnavailable, "hand region %d over: server %d owns it", moved.RegionId, target.Id)
 		}
 		if err := owned.FlushUnpaced(ctx); err != nil {
 			return translateError(err)
 		}
-		return owned.transferOwnership(ctx, target, placement.GetPreferredOwner(replicaIDs))
+		return owned.transferOwnership(ctx, target, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
 	})
 }
 

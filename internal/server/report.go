@@ -66,6 +66,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 		}
 		regionReport := owned.GetReport()
 		regionReport.UnderReplicatedFileCount = n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
+		regionReport.StandbyServerId = n.feeder.getStandbyServerID(owned)
 		report.Regions = append(report.Regions, regionReport)
 		if owned.HasFutureClock() {
 			report.FutureClockTableIds = append(report.FutureClockTableIds, owned.route.TableId)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -26,9 +27,12 @@ const (
 	// feedFlushDelay keeps the flush for a new feed away from the requests that have
 	// waited for a takeover.
 	feedFlushDelay = 400 * time.Millisecond
-	// restartFlushDelay defers it while a replica is down or the region is to return to its
-	// preferred owner. After a restart the file would be copied, and the standby replaced.
+	// restartFlushDelay defers it while a replica is down or the region is to return to its preferred
+	// owner, if mayBeRestarting. After a restart the file would be copied, and the standby replaced.
 	restartFlushDelay = 5 * time.Second
+	// replacementDelay is how long a usable standby stays after another server has become the successor.
+	// That one has just returned, and is busy with its own regions, or may fail again.
+	replacementDelay = 10 * time.Second
 	// returnTimeout is how long a fenced successor keeps its feeds. One that had only stalled
 	// still has the standbys, and replacing them would cost a flush each.
 	returnTimeout = 2 * time.Second
@@ -64,58 +68,138 @@ type standbyFeed struct {
 	liveTime time.Time
 	// deferralTime is zero, or when a replica went down or the region was displaced.
 	deferralTime time.Time
+	// standbyServerID is the last server whose standby has followed the region, through any of its feeds.
+	standbyServerID uint64
+	// supersededTime is zero, or since when nextSuccessorID is the successor although the standby is usable.
+	supersededTime  time.Time
+	nextSuccessorID uint64
 }
 
-func (f standbyFeed) isFlushDue() bool {
-	return f.Feed != nil && f.GetState() == region.FeedNeedsFlush &&
-		time.Since(f.startTime) >= feedFlushDelay && time.Since(f.deferralTime) >= restartFlushDelay
+func (f standbyFeed) isFollowed() bool { return f.Feed != nil && f.GetState() == region.FeedFollowed }
+
+func (f standbyFeed) isReplacementDue() bool {
+	return !f.supersededTime.IsZero() && time.Since(f.supersededTime) >= replacementDelay
+}
+
+func (f standbyFeed) isFlushDue(servers []*pb.Server) bool {
+	return f.isReplacementDue() || f.Feed != nil && f.GetState() == region.FeedNeedsFlush && time.Since(f.startTime) >= feedFlushDelay &&
+		(time.Since(f.deferralTime) >= restartFlushDelay || !mayBeRestarting(servers))
 }
 
 func newStandbyFeeder(owner *incarnation) *standbyFeeder {
 	return &standbyFeeder{owner: owner, flushSignals: make(chan struct{}, 1), links: map[uint64]successorLink{}}
 }
 
-// selectSuccessor returns the id of the server that is to take owned over, or zero.
-func (s *Server) selectSuccessor(owned *ownedRegion) uint64 {
-	snapshot := s.catalog.GetSnapshot() // The leader does not know the directory's relayed peers.
-	candidates := make([]*pb.Server, 0, placement.ReplicaCount)
-	for _, serverID := range owned.GetManifest().ReplicaServerIds {
-		if server := snapshot.GetServer(serverID); server.GetLive() && server.State == pb.Server_STATE_ACTIVE && !server.IsDemoted() && serverID != s.serverID {
-			candidates = append(candidates, server)
-		}
-	}
-	return placement.SelectSuccessor(owned.route.RegionId, snapshot.GetServer(s.serverID), candidates)
+// isExcludedAsSuccessor accepts a nil server.
+func (s *Server) isExcludedAsSuccessor(server *pb.Server) bool {
+	return !server.GetLive() || server.State != pb.Server_STATE_ACTIVE || server.IsDemoted() || server.Id == s.serverID
 }
 
-// reconcileFeed starts a new feed if the successor has changed or the feed has stopped.
+// listSuccessorCandidates returns the servers that may receive owned: the healthy ones of its
+// replica set, or else all healthy ones, if they could read its files from another holder.
+func (s *Server) listSuccessorCandidates(owned *ownedRegion) []*pb.Server {
+	snapshot := s.catalog.GetSnapshot() // The leader does not know the directory's relayed peers.
+	holders, hasLiveHolder := make([]*pb.Server, 0, placement.ReplicaCount), false
+	for _, serverID := range owned.GetManifest().ReplicaServerIds {
+		if server := snapshot.GetServer(serverID); !s.isExcludedAsSuccessor(server) {
+			holders = append(holders, server)
+		} else if server.GetLive() && serverID != s.serverID {
+			hasLiveHolder = true
+		}
+	}
+	if len(holders) == 0 && hasLiveHolder {
+		return slices.DeleteFunc(snapshot.ListServers(), s.isExcludedAsSuccessor)
+	}
+	return holders
+}
+
+func containsServer(servers []*pb.Server, serverID uint64) bool {
+	return slices.ContainsFunc(servers, func(server *pb.Server) bool { return server.Id == serverID })
+}
+
+// selectSuccessor returns the id of one of candidates, if possible one with most of the files of owned, or zero.
+func (s *Server) selectSuccessor(owned *ownedRegion, candidates []*pb.Server) uint64 {
+	manifest := owned.GetManifest()
+	lacksFiles := func(server *pb.Server) bool { return !placement.HoldsMostBytes(manifest, server.Id) }
+	if holders := slices.DeleteFunc(slices.Clone(candidates), lacksFiles); len(holders) > 0 {
+		candidates = holders
+	}
+	return placement.SelectSuccessor(owned.route.RegionId, s.catalog.GetSnapshot().GetServer(s.serverID), candidates)
+}
+
+// mayBeRestarting reports whether no server is slow and at most one is down. Otherwise a further failure is likely.
+func mayBeRestarting(servers []*pb.Server) bool {
+	downCount := 0
+	for _, server := range servers {
+		if server.IsDemoted() {
+			return false
+		} else if !server.Live {
+			downCount++
+		}
+	}
+	return downCount <= 1
+}
+
+// reconcileFeed starts a new feed if the region has no usable standby and no feed to its successor.
 // A feed that starts before the region's first write needs no flush.
 func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
 	s := f.owner.server
-	snapshot, successorID := s.catalog.GetSnapshot(), s.selectSuccessor(owned)
+	snapshot, candidates := s.catalog.GetSnapshot(), s.listSuccessorCandidates(owned)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	feed, supersededTime := &owned.feed, owned.feed.supersededTime
 	isDown := func(serverID uint64) bool { return !snapshot.GetServer(serverID).GetLive() }
-	if !isDown(owned.feed.successorID) {
-		owned.feed.liveTime = time.Now()
+	if !isDown(feed.successorID) {
+		feed.liveTime = time.Now()
 	}
-	switch feed := owned.feed; {
+	isUsable := feed.isFollowed() && containsServer(candidates, feed.successorID)
+	if isUsable {
+		feed.standbyServerID = feed.successorID
+	}
+	feed.supersededTime = time.Time{}
+	switch successorID := s.selectSuccessor(owned, candidates); {
 	case isDown(feed.successorID) && time.Since(feed.liveTime) < returnTimeout: // The feed is kept.
 	case successorID == 0:
 		if feed.Feed != nil {
 			feed.Stop()
 		}
-		owned.feed = standbyFeed{}
-	case owned.isInTransition.Load():
+		*feed = standbyFeed{}
+	case owned.isInTransition.Load() && owned.moveCopy.Load() == nil:
 		// A new feed would replace the standby that the target of a move has warmed.
+	case isUsable:
+		if successorID != feed.successorID {
+			feed.supersededTime, feed.nextSuccessorID = cmp.Or(supersededTime, time.Now()), successorID
+		}
 	case successorID != feed.successorID || feed.GetState() == region.FeedStopped && time.Since(feed.startTime) > feedRestartDelay:
-		owned.feed = standbyFeed{Feed: owned.StartFeed(owned.route), successorID: successorID, startTime: time.Now()}
+		owned.startFeed(successorID)
 	}
 	if serverIDs := owned.GetManifest().ReplicaServerIds; !slices.ContainsFunc(serverIDs, isDown) && placement.GetPreferredOwner(serverIDs) == s.serverID {
-		owned.feed.deferralTime = time.Time{}
-	} else if owned.feed.deferralTime.IsZero() {
-		owned.feed.deferralTime = time.Now()
+		feed.deferralTime = time.Time{}
+	} else {
+		feed.deferralTime = cmp.Or(feed.deferralTime, time.Now())
 	}
-	return owned.feed
+	return *feed
+}
+
+// startFeed requires the feeder's mutex.
+func (o *ownedRegion) startFeed(successorID uint64) {
+	o.feed.Feed, o.feed.successorID, o.feed.startTime, o.feed.supersededTime = o.StartFeed(o.route), successorID, time.Now(), time.Time{}
+}
+
+// replaceSupersededFeed directly precedes the flush for the new feed. The old standby remains usable for
+// region.StandbyLifetime, in which the new one is completed and a report tells the leader.
+func (f *standbyFeeder) replaceSupersededFeed(owned *ownedRegion) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if owned.feed.isReplacementDue() {
+		owned.startFeed(owned.feed.nextSuccessorID)
+	}
+}
+
+func (f *standbyFeeder) getStandbyServerID(owned *ownedRegion) uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return owned.feed.standbyServerID
 }
 
 func (f *standbyFeeder) runUpdates() {
@@ -125,7 +209,7 @@ func (f *standbyFeeder) runUpdates() {
 		for _, owned := range n.index.Load().sorted {
 			if feed := f.reconcileFeed(owned); feed.Feed != nil {
 				feedsBySuccessor[feed.successorID] = append(feedsBySuccessor[feed.successorID], feed.Feed)
-				if feed.isFlushDue() {
+				if feed.isFlushDue(n.server.directory.ListServers()) {
 					syncutil.SendSignal(f.flushSignals)
 				}
 			}
@@ -208,7 +292,8 @@ func (f *standbyFeeder) runFlushes() {
 		}
 		// A pass can take seconds, so each region is assessed just before its flush.
 		for _, owned := range n.index.Load().sorted {
-			if feed := f.reconcileFeed(owned); feed.isFlushDue() && n.log.GetHealth().IsWritable {
+			if feed := f.reconcileFeed(owned); feed.isFlushDue(n.server.directory.ListServers()) && n.log.GetHealth().IsWritable {
+				f.replaceSupersededFeed(owned)
 				if owned.Flush(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) || n.server.background.AcquireStep(n.ctx) != nil {
 					return
 				}
@@ -222,7 +307,7 @@ func (f *standbyFeeder) countFollowedRegions() (followedCount int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, owned := range f.owner.index.Load().sorted {
-		if owned.feed.Feed != nil && owned.feed.GetState() == region.FeedFollowed {
+		if owned.feed.isFollowed() {
 			followedCount++
 		}
 	}

@@ -91,7 +91,7 @@ func (s *Server) cancelMoveCopies(targets []*pb.RegionTarget, isHandover bool) {
 	}
 }
 
-// transferOwnership gives a region in transition to target, which holds its files.
+// transferOwnership gives a region in transition to target, and adds that to its replica set.
 func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, preferredOwnerID uint64) error {
 	s := o.owner.server
 	if err := s.warmTarget(ctx, target, o.route, o.GetManifest()); err != nil {
@@ -110,7 +110,11 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 	return o.owner.replaceRegions(ctx, []*ownedRegion{o}, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
 		route := deriveRoute(o.route, o.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
 		route.ServerId, route.Incarnation = target.Id, target.Incarnation
-		manifests[0].ReplicaServerIds = placement.SetPreferredOwner(manifests[0].ReplicaServerIds, preferredOwnerID)
+		replicaIDs := manifests[0].ReplicaServerIds
+		if !slices.Contains(replicaIDs, target.Id) {
+			replicaIDs = placement.NewRing(s.directory.ListServers()).PlaceReplicas(placement.Request{OwnerID: target.Id, CurrentIDs: replicaIDs}).ServerIDs
+		}
+		manifests[0].ReplicaServerIds = placement.SetPreferredOwner(replicaIDs, preferredOwnerID)
 		route.MoveId = rand.Uint64() | 1 // Zero means none.
 		o.owner.announceMove(target, route, manifests[0])
 		return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil

@@ -129,11 +129,12 @@ func (b *Budget) AcquireBytes(ctx context.Context, class Class, byteCount int) e
 
 // AcquireStep is AcquireBytes for the fixed cost of a flush that a server's failure or return
 // has caused. Thousands of them can be due at once. See journal/preferred-owners.md.
+// In ClassMove, each step would wait for a chunk of every copy and preload that those events also cause.
 func (b *Budget) AcquireStep(ctx context.Context) error {
 	if !b.HasReads() {
 		return ctx.Err()
 	}
-	return b.AcquireBytes(ctx, ClassMove, stepBytes)
+	return b.AcquireBytes(ctx, ClassFlush, stepBytes)
 }
 
 func (b *Budget) getClassRate(class Class, now time.Time) float64 {

@@ -27,7 +27,9 @@ func (l *Load) AddRegions(regionCount int, requestRate float64) {
 type Candidate struct {
 	*pb.Server
 	Load
-	Saturation Saturation
+	// ReturningCount counts the regions of other owners that are to return to it.
+	ReturningCount int
+	Saturation     Saturation
 	// IsConnectingClients is set while a server that has started takes their handshakes. The balancer waits for that.
 	IsConnectingClients bool
 	// PendingStepCount counts the steps of the balancer's earlier passes that it has yet to execute.
@@ -81,7 +83,7 @@ func NewPlanner(servers []*pb.Server, candidates []*Candidate, regionCount int) 
 // request rate keeps noise in a nearly idle cluster from deciding.
 func (p *Planner) compareLoads(a, b *Candidate) int {
 	getShare := func(c *Candidate) float64 {
-		return float64(c.RegionCount)/float64(p.total.RegionCount+1) + c.RequestRate/(p.total.RequestRate+minExcessRate)
+		return float64(c.RegionCount+c.ReturningCount)/float64(p.total.RegionCount+1) + c.RequestRate/(p.total.RequestRate+minExcessRate)
 	}
 	return cmp.Or(compareFullness(a, b), cmp.Compare(p.restoredCounts[a.Id], p.restoredCounts[b.Id]), cmp.Compare(getShare(a), getShare(b)))
 }
@@ -112,21 +114,11 @@ func listMajorHolders(manifest *pb.Manifest) (holderIDs []uint64) {
 	if len(manifest.Files) == 0 {
 		return manifest.ReplicaServerIds
 	}
-	var totalBytes uint64
-	localBytes := map[uint64]uint64{}
 	for _, reference := range manifest.Files {
-		totalBytes += reference.File.SizeBytes
-		for _, serverID := range reference.File.ReplicaServerIds {
-			localBytes[serverID] += reference.File.SizeBytes
-		}
-	}
-	for serverID, byteCount := range localBytes {
-		if 2*byteCount >= totalBytes {
-			holderIDs = append(holderIDs, serverID)
-		}
+		holderIDs = append(holderIDs, reference.File.ReplicaServerIds...)
 	}
 	slices.Sort(holderIDs)
-	return holderIDs
+	return slices.DeleteFunc(slices.Compact(holderIDs), func(serverID uint64) bool { return !placement.HoldsMostBytes(manifest, serverID) })
 }
 
 // SelectCopyset returns the copyset of ownerID that has the most servers in
@@ -153,7 +145,9 @@ func (p *Planner) listCopysets(ownerID, seed uint64) (copysets [][]uint64) {
 // selectReplicas returns a replica set of candidates.
 func (p *Planner) selectReplicas(ownerID uint64, currentIDs []uint64, seed uint64) []uint64 {
 	// A move checks each copy that stays, so it would wait for a live server that accepts no connections.
-	isSuspected := func(serverID uint64) bool { return !p.IsUnreachable(serverID) && p.Candidates[serverID].IsUnreachable }
+	isSuspected := func(serverID uint64) bool {
+		return serverID != ownerID && !p.IsUnreachable(serverID) && p.Candidates[serverID].IsUnreachable
+	}
 	return p.ring.PlaceReplicas(placement.Request{OwnerID: ownerID, CurrentIDs: currentIDs, IsExcluded: p.IsUnreachable, IsSuspected: isSuspected, Seed: seed}).ServerIDs
 }
 
@@ -209,6 +203,8 @@ func (p *Planner) PlanCreation(routes []*pb.Route, schema *pb.Schema) []metastor
 type RatedRegion struct {
 	metastore.Region
 	RequestRate float64
+	// StandbyServerID is the server that its owner last reported to have the standby, or zero.
+	StandbyServerID uint64
 }
 
 // PlanRestoredRegion gives route an owner that holds the files of part, if there is one.

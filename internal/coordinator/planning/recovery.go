@@ -12,10 +12,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
-// A successor with maxSuccessorFactor times the mean count, and minSuccessorExcessCount more, leaves
-// further regions to their other holder. That one replays a log, but no server's queue stalls the cluster.
-const maxSuccessorFactor, minSuccessorExcessCount = 1.45, 16
-
 // RecoveryPlan is the outcome of planning the recovery of one incarnation.
 type RecoveryPlan struct {
 	// NewRegions replace OldRegions, index by index. A region that can have no owner yet is in neither.
@@ -45,8 +41,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 		}
 	}
 	regions = slices.Concat(constrained, others)
-	meanCount := float64(p.regionCount) / float64(max(len(p.Eligible), 1))
-	maxRegionCount := int(max(maxSuccessorFactor*meanCount, meanCount+minSuccessorExcessCount))
+	maxRegionCount := placement.ComputeSuccessorLimit(p.regionCount, len(p.Eligible))
 	plan := RecoveryPlan{AddedLoads: map[uint64]Load{}}
 	for _, region := range regions {
 		manifest, absentHolderIDs := removeLostFiles(region.Manifest, p.servers)
@@ -54,7 +49,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 			plan.AbsentHolderIDs = append(plan.AbsentHolderIDs, absentHolderIDs...)
 			continue
 		}
-		owner := p.selectRecoveryOwner(region.Route, manifest, previousOwners[region.Route.RegionId], maxRegionCount)
+		owner := p.selectRecoveryOwner(region, manifest, previousOwners[region.Route.RegionId], maxRegionCount)
 		if owner == nil {
 			continue
 		}
@@ -82,19 +77,25 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 //
 //  1. The owner in the previous plan, which may have replayed the region already. planned may be nil.
 //  2. The region's own server, if it has restarted and is eligible.
-//  3. The server with the standby, if it also has most of the files, and fewer than maxRegionCount regions.
+//  3. The server with the standby, if it has fewer than maxRegionCount regions. That is the reported
+//     server if it is still eligible, and otherwise the successor among the holders of most of the files.
 //  4. The choice of SelectOwner.
 //  5. The least loaded candidate that is not eligible, if possible one without a failed disk, and then one that is not impaired.
-func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, planned *pb.Route, maxRegionCount int) *Candidate {
+func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest, planned *pb.Route, maxRegionCount int) *Candidate {
+	route := region.Route
 	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
 	}
 	if owner := p.Candidates[route.ServerId]; owner != nil && owner.IsEligible {
 		return owner
 	}
-	successorID := p.selectSuccessor(route.RegionId, p.servers[route.ServerId], manifest.ReplicaServerIds)
-	if slices.Contains(listMajorHolders(manifest), successorID) && p.Candidates[successorID].RegionCount < maxRegionCount {
-		return p.Candidates[successorID]
+	successor := p.Candidates[region.StandbyServerID]
+	if successor == nil || !successor.IsEligible {
+		holderIDs := slices.DeleteFunc(slices.Clone(manifest.ReplicaServerIds), func(serverID uint64) bool { return !placement.HoldsMostBytes(manifest, serverID) })
+		successor = p.Candidates[p.selectSuccessor(route.RegionId, p.servers[route.ServerId], holderIDs)]
+	}
+	if successor != nil && successor.RegionCount < maxRegionCount {
+		return successor
 	}
 	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {
 		return owner

@@ -767,6 +767,8 @@ type RegionReport struct {
 	ScanMicroseconds uint64 `protobuf:"varint,30,opt,name=scan_microseconds,json=scanMicroseconds,proto3" json:"scan_microseconds,omitempty"`
 	// Absent unless it has had many requests in the last seconds.
 	KeyDistribution *KeyDistribution `protobuf:"bytes,31,opt,name=key_distribution,json=keyDistribution,proto3" json:"key_distribution,omitempty"`
+	// The server whose standby followed it last at this epoch, or zero.
+	StandbyServerId uint64 `protobuf:"varint,15,opt,name=standby_server_id,json=standbyServerId,proto3" json:"standby_server_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -911,6 +913,13 @@ func (x *RegionReport) GetKeyDistribution() *KeyDistribution {
 		return x.KeyDistribution
 	}
 	return nil
+}
+
+func (x *RegionReport) GetStandbyServerId() uint64 {
+	if x != nil {
+		return x.StandbyServerId
+	}
+	return 0
 }
 
 // KeyDistribution describes a sample of the keys of a region's recent requests.
@@ -1948,7 +1957,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\rmin_timestamp\x18\x01 \x01(\x03R\fminTimestamp\x12&\n" +
 	"\x0fmin_expiry_time\x18\x02 \x01(\x03R\rminExpiryTime\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\xae\x05\n" +
+	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\xda\x05\n" +
 	"\fRegionReport\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1972,7 +1981,8 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"compaction\x12,\n" +
 	"\x12other_window_bytes\x18\x0e \x01(\x04R\x10otherWindowBytes\x12+\n" +
 	"\x11scan_microseconds\x18\x1e \x01(\x04R\x10scanMicroseconds\x12G\n" +
-	"\x10key_distribution\x18\x1f \x01(\v2\x1c.regiondb.v1.KeyDistributionR\x0fkeyDistribution\"\x83\x01\n" +
+	"\x10key_distribution\x18\x1f \x01(\v2\x1c.regiondb.v1.KeyDistributionR\x0fkeyDistribution\x12*\n" +
+	"\x11standby_server_id\x18\x0f \x01(\x04R\x0fstandbyServerId\"\x83\x01\n" +
 	"\x0fKeyDistribution\x12\x1f\n" +
 	"\vhottest_key\x18\x01 \x01(\fR\n" +
 	"hottestKey\x12*\n" +

@@ -37,3 +37,27 @@ func ListSuccessorChoices(owner *pb.Server, candidates []*pb.Server) []*pb.Serve
 		return server.Id == owner.GetId() || needsOtherRack && !isInOtherRack(server)
 	})
 }
+
+// HoldsMostBytes reports whether serverID has at least half of the bytes of the files of manifest.
+// Without files, it reports whether serverID is in the replica set.
+func HoldsMostBytes(manifest *pb.Manifest, serverID uint64) bool {
+	if len(manifest.Files) == 0 {
+		return slices.Contains(manifest.ReplicaServerIds, serverID)
+	}
+	var totalBytes, heldBytes uint64
+	for _, reference := range manifest.Files {
+		totalBytes += reference.File.SizeBytes
+		if slices.Contains(reference.File.ReplicaServerIds, serverID) {
+			heldBytes += reference.File.SizeBytes
+		}
+	}
+	return 2*heldBytes >= totalBytes
+}
+
+// ComputeSuccessorLimit returns the count at which a successor leaves further regions to their other holder, if
+// serverCount servers are to own regionCount regions. That holder has no standby, but no server's queue stalls the cluster.
+func ComputeSuccessorLimit(regionCount, serverCount int) int {
+	const maxFactor, minExcessCount = 1.45, 16
+	meanCount := float64(regionCount) / float64(max(serverCount, 1))
+	return int(max(maxFactor*meanCount, meanCount+minExcessCount))
+}
