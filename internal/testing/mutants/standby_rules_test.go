@@ -1,0 +1,31 @@
+package mutants_test
+
+func init() { mutants = append(mutants, standbyMutants...) }
+
+var standbyMutants = []mutant{
+	{
+		"a usable standby stays when another server becomes the successor",
+		"server/standby_feeds.go", "case isUsable:", "case false:",
+		"coordinator", "ChangeOfHoldersLeavesEveryRegionAStandby",
+	},
+	{
+		"a recovery selects the reported standby",
+		"coordinator/planning/recovery.go", "p.Candidates[region.StandbyServerID]", "p.Candidates[0]",
+		"coordinator", "ChangeOfHoldersLeavesEveryRegionAStandby",
+	},
+	{
+		"a region without a healthy holder has a standby on another server",
+		"server/standby_feeds.go", "len(holders) == 0 && hasLiveHolder", "false && hasLiveHolder",
+		"coordinator", "RegionWithTwoSlowHoldersHasAStandbyOnAnotherServer",
+	},
+	{
+		"the flush for a standby awaits a restart only after a single failure",
+		"server/standby_feeds.go", " || !mayBeRestarting(servers)", "",
+		"coordinator", "SecondFailureRebuildsStandbysWithoutAwaitingARestart",
+	},
+	{
+		"a clean stop respects the limit of a successor",
+		"server/handover.go", "ownedCounts[targetID] >= limit", "limit < 0",
+		"coordinator", "CleanStopRespectsTheLimitOfASuccessor",
+	},
+}
