@@ -124,14 +124,18 @@ func (a *admin) storeSnapshot(ctx context.Context, request *pb.AdminRequest, sna
 }
 
 func (c clusterView) hasRoomForSnapshot(partCount int) bool {
-	snapshotCount := 0
-	for _, snapshot := range c.Snapshots {
+	snapshotCount, storedBytes, otherPartCount := 0, c.sumPartBytes(false), 0
+	for id, snapshot := range c.Snapshots {
+		if !snapshot.IsRestoreBase {
+			otherPartCount += len(c.partsBySnapshot[id])
+		}
 		if !snapshot.IsDroppedTable() && !snapshot.IsRestoreBase {
 			snapshotCount++
 		}
 	}
-	return snapshotCount < maxSnapshotCount && c.sumPartBytes(false) < maxPartStoredBytes &&
-		c.PartMemoryBytes+partCount*metastore.PartOverheadBytes < maxPartMemoryBytes
+	// PartMemoryBytes includes the bases, which nobody can drop. Alone they must not end the backups.
+	memoryBytes := min(c.PartMemoryBytes, metastore.EstimateSeparateBytes(otherPartCount, storedBytes))
+	return snapshotCount < maxSnapshotCount && storedBytes < maxPartStoredBytes && memoryBytes+partCount*metastore.PartOverheadBytes < maxPartMemoryBytes
 }
 
 // sumPartBytes returns the encoded size of the parts of the bases, or of all other snapshots.

@@ -33,3 +33,27 @@ func TestLargeManifestsUseUpTheRoomForSnapshots(t *testing.T) {
 	}
 	require.Empty(t, view.partBytesBySnapshot)
 }
+
+// Each purge of seven years of readings replaces 680,000 files, so the bases of one week may share few of them.
+func TestBasesLeaveRoomForThreeSnapshotsOfSevenYears(t *testing.T) {
+	const regionCount, storedBytes, memoryBytes = 8000, 71e6, 333e6
+	view := clusterView{State: &metastore.State{Snapshots: map[uint64]metastore.Snapshot{}}, index: newIndex()}
+	addSnapshot := func(isRestoreBase bool) {
+		id := uint64(len(view.Snapshots))
+		view.Snapshots[id] = metastore.Snapshot{Snapshot: &pb.Snapshot{IsRestoreBase: isRestoreBase}}
+		for partID := range uint64(regionCount) {
+			view.partsBySnapshot.setMembership(id, partID, true)
+		}
+		view.partBytesBySnapshot[id] = storedBytes
+		view.PartMemoryBytes += memoryBytes
+	}
+	for range maxBaseCount {
+		require.True(t, view.hasRoomForBase())
+		addSnapshot(true)
+	}
+	for range 3 {
+		require.True(t, view.hasRoomForSnapshot(regionCount))
+		addSnapshot(false)
+	}
+	require.False(t, view.hasRoomForSnapshot(regionCount))
+}

@@ -12,6 +12,12 @@ import (
 // distinct file reference, and of a pointer to one.
 const PartOverheadBytes, referenceOverheadBytes, pointerBytes = 1000, 350, 12
 
+// EstimateSeparateBytes returns about the memory of partCount parts with encodedBytes, if they share no file reference.
+func EstimateSeparateBytes(partCount, encodedBytes int) int {
+	const minReferenceBytes = 80
+	return partCount*PartOverheadBytes + encodedBytes + encodedBytes/minReferenceBytes*(referenceOverheadBytes+pointerBytes)
+}
+
 // referencePool lets the parts of a mirror share equal file references. Most files of a
 // long history are in every snapshot. See journal/time-windows.md.
 type referencePool struct {

@@ -54,6 +54,8 @@ func TestSnapshotsShareTheirFileReferences(t *testing.T) {
 	memoryBytes, heapBytes := mirror.state.PartMemoryBytes, measureHeapBytes()-initialBytes
 	t.Logf("first snapshot: %d bytes; all: %d; heap: %d; one stored part: %d", firstBytes, memoryBytes, heapBytes, len(newPartEvent(0, 0).Entry.Value))
 	require.Less(t, memoryBytes, 2*firstBytes)
+	separateBytes := EstimateSeparateBytes(regionCount, regionCount*len(newPartEvent(0, 0).Entry.Value))
+	require.True(t, separateBytes >= firstBytes && separateBytes < firstBytes*5/4, "separateBytes=%d, firstBytes=%d", separateBytes, firstBytes)
 	require.InEpsilon(t, heapBytes, memoryBytes, 0.25)
 
 	for id, part := range mirror.state.Parts {
