@@ -131,6 +131,11 @@ func (c *indexChecker) isKeyListed(index int) bool {
 }
 
 func (c *indexChecker) isBlockFound(position int) bool {
+	if c.blocks.hasRuns() {
+		if runPosition, _, _ := c.blocks.searchRuns(c.key, false); runPosition != position {
+			return false
+		}
+	}
 	return bytes.Compare(c.key, c.file.FirstKey) >= 0 && bytes.Compare(c.key, c.file.LastKey) <= 0 &&
 		c.file.topIndex.findLowerBound(c.key) == c.partitionPosition && c.blocks.findBlock(c.key) == position
 }

@@ -37,8 +37,8 @@ const (
 
 // partition is a view of the index and the filter of consecutive data blocks.
 //
-// A partition of runs has every key, in a columnar.Keys, and so needs no filter. In any other,
-// between two blocks is a separator: a key that is at or above every key of the first,
+// A partition of runs has every key, in a columnar.Keys, and so needs no filter. In any other, and in
+// some of those, between two blocks is a separator: a key that is at or above every key of the first,
 // and below every key of the second. It is stored without the prefix that it shares
 // with the previous one:
 //
@@ -92,13 +92,17 @@ func (p *partition) resetPayload(payload []byte) {
 	handleEnd, timestampEnd, arrayEnd := locateSections(p.count, p.flags)
 	filterStart := binary.LittleEndian.Uint32(payload[10:])
 	p.handleBytes, p.handles, p.timestamps = int(p.flags&handleBytesMask), payload[partitionHeaderBytes:handleEnd], payload[handleEnd:timestampEnd]
-	if p.hasRuns() {
-		p.keyEnds, p.runs = payload[timestampEnd:arrayEnd], payload[arrayEnd:filterStart]
-	} else {
-		p.restarts, p.separators = payload[timestampEnd:arrayEnd], payload[arrayEnd:filterStart]
+	if p.hasKeys = false; !p.hasRuns() {
+		p.restarts, p.separators, p.filter = payload[timestampEnd:arrayEnd], payload[arrayEnd:filterStart], payload[filterStart:]
+		return
 	}
-	p.filter, p.hasKeys = payload[filterStart:], false
+	restartEnd := min(int(filterStart)+getRestartBytes(p.count), len(payload))
+	p.keyEnds, p.runs, p.filter = payload[timestampEnd:arrayEnd], payload[arrayEnd:filterStart], nil
+	p.restarts, p.separators = payload[filterStart:restartEnd], payload[restartEnd:]
 }
+
+// hasOnlyRuns reports whether the partition lacks separators, which find the block of a key in less time.
+func (p *partition) hasOnlyRuns() bool { return p.hasRuns() && len(p.restarts) == 0 }
 
 var errMalformedPartition = fmt.Errorf("partition is malformed: %w", ErrCorrupt)
 
@@ -113,9 +117,11 @@ func validatePartition(payload []byte) error {
 	var p partition
 	p.resetPayload(payload)
 	if p.hasRuns() {
-		return p.validateRuns()
+		if err := p.validateRuns(); err != nil || p.hasOnlyRuns() {
+			return err
+		}
 	}
-	if len(p.filter)%ribbonLineBytes != 0 || len(p.filter) == ribbonLineBytes {
+	if len(p.restarts) != getRestartBytes(count) || len(p.filter)%ribbonLineBytes != 0 || len(p.filter) == ribbonLineBytes {
 		return errMalformedPartition
 	}
 	rest := p.separators
@@ -137,7 +143,7 @@ func (p *partition) getKeyEnd(position int) int {
 
 func (p *partition) validateRuns() error {
 	var keys columnar.Keys
-	if keys.Reset(p.runs) != nil || len(p.filter) > 0 || p.getKeyEnd(0) == 0 || p.getKeyEnd(p.count-1) != keys.GetCount() {
+	if keys.Reset(p.runs) != nil || p.getKeyEnd(0) == 0 || p.getKeyEnd(p.count-1) != keys.GetCount() {
 		return errMalformedPartition
 	}
 	for position := 1; position < p.count; position++ {
@@ -202,7 +208,7 @@ func (p *partition) getHandle(position int) handle {
 // findBlock returns the position of the only block that can have key. Every key of the
 // blocks before it is below key, and every key of those after it is above.
 func (p *partition) findBlock(key []byte) int {
-	if p.hasRuns() {
+	if p.hasOnlyRuns() {
 		position, _, _ := p.searchRuns(key, false)
 		return position
 	}

@@ -59,7 +59,9 @@ func FuzzPartition(f *testing.F) {
 		runs.Add(fmt.Appendf(nil, "key%d#%04d", position/9, position*position/20+position))
 		entries[position].keyEnd = position + 1
 	}
-	f.Add(appendPartition(nil, entries, partitionHasTimestamps, runs.Finish(nil)), []byte("key2#0040"), uint64(1))
+	withRuns := appendPartition(nil, entries, partitionHasTimestamps, runs.Finish(nil))
+	f.Add(withRuns, []byte("key2#0040"), uint64(1))
+	f.Add(appendSeparators(slices.Clone(withRuns), entries[:len(entries)-1]), key, uint64(1))
 	f.Fuzz(func(t *testing.T, payload, key []byte, hash uint64) {
 		if converted, err := convertIndexPartition(payload); err == nil {
 			require.NoError(t, validatePartition(converted))

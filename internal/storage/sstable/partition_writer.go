@@ -48,14 +48,15 @@ type partitionWriter struct {
 	ribbon      ribbonBuilder
 }
 
-// finishedPartition has hashes if it has neither runs nor a filter.
+// finishedPartition has hashes if it has neither runs nor a filter. One of runs and row blocks has
+// separators, which it stores if a Bloom filter leaves a get no use for the runs.
 type finishedPartition struct {
-	lastKey, payload []byte
-	hashes           []uint64
+	lastKey, payload, separators []byte
+	hashes                       []uint64
 }
 
 func (p *finishedPartition) getMemoryBytes() int {
-	return cap(p.lastKey) + cap(p.payload) + 8*cap(p.hashes)
+	return cap(p.lastKey) + cap(p.payload) + cap(p.separators) + 8*cap(p.hashes)
 }
 
 func (p *partitionWriter) addKey(key []byte, hash uint64) {
@@ -151,6 +152,8 @@ func (w *Writer) finishPartition() {
 	added := finishedPartition{lastKey: p.entries[len(p.entries)-1].key, payload: appendPartition(nil, p.entries, flags, runs)}
 	if !p.hasRuns {
 		added.hashes, p.hashes = p.hashes, nil
+	} else if p.hasRowBlock && w.metadata.RowCount <= maxBloomKeyCount {
+		added.separators = appendSeparators(nil, p.entries[:len(p.entries)-1])
 	}
 	p.finished, p.entries, p.hasRuns, p.hasRowBlock = append(p.finished, added), p.entries[:0], !w.isVersion3, false
 	p.memoryBytes += added.getMemoryBytes()
@@ -185,7 +188,8 @@ func (w *Writer) reportFilterProgress(keyCount int) {
 
 func (w *Writer) addBloomFilter() {
 	filter := make(merge.Filter, merge.GetFilterBytes(int(w.metadata.RowCount)))
-	for _, finished := range w.index.finished {
+	for position, finished := range w.index.finished {
+		w.index.finished[position].payload = append(finished.payload, finished.separators...)
 		var blocks partition
 		if blocks.resetPayload(finished.payload); blocks.hasRuns() {
 			finished.hashes = w.appendRunHashes(nil, blocks.runs)

@@ -180,7 +180,7 @@ func (r *Reader) findKeyBlock(file *metadata, request *merge.Request, blocks *pa
 	switch {
 	case !mayContain || blocks.count == 0:
 		return -1, -1, err
-	case !blocks.hasRuns():
+	case !blocks.hasOnlyRuns():
 		return blocks.findBlock(request.Key), -1, nil
 	}
 	if position, rowIndex, isFound := blocks.searchRuns(request.Key, false); isFound {
