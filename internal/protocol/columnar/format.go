@@ -50,7 +50,8 @@ type Format struct {
 // readHeader takes a byte whose low bits are the Kind, which it returns, and the parameters.
 func (f *Format) readHeader(input *sectionReader) (first byte) {
 	word := input.readWord(1)
-	switch *f = (Format{Kind: Kind(word & kindMask)}); f.Kind {
+	kind := Kind(word & kindMask)
+	switch *f = (Format{Kind: kind}); kind {
 	case KindInteger:
 		f.Length, input.headerOffset = uint8(word>>8), input.headerOffset+1
 		input.require(f.Length-1 < 8)

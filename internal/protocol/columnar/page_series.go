@@ -77,8 +77,8 @@ func (s *rowSeries) appendRecords(buffer []byte, maxBytes int) (_ []byte, count 
 		dataStart := len(buffer) + headBytes + 9
 		buffer = finishRecord(buffer[:dataStart+putCells(record[headBytes+9:], s.cells, index)], dataStart)
 	}
-	for position := 0; hasWords && position < len(s.cells); position++ {
-		putWordCells(buffer[start+headBytes+9+wordCellBytes*position:], wordRecordBytes, s.cells[position].numbers, index-count*step, step)
+	if hasWords {
+		putWordCells(buffer[start+headBytes+9:], wordRecordBytes, s.cells, index-count*step, step)
 	}
 	return buffer, count
 }
@@ -87,13 +87,32 @@ const wordCellBytes = 9
 
 var wordFormat = Format{Kind: KindInteger, Length: 8}
 
-// putWordCells stores the cells of numbers from index on, at every multiple of stride in output.
-func putWordCells(output []byte, stride int, numbers []int64, index, step int) {
-	for offset := 0; offset+wordCellBytes <= len(output); offset, index = offset+stride, index+step {
-		cell := (*[wordCellBytes]byte)(output[offset : offset+wordCellBytes])
-		cell[0] = 8 << cellFlagBits
-		binary.BigEndian.PutUint64(cell[1:], uint64(numbers[index]))
+// putWordCells stores the cells of the rows from start on, at every multiple of stride in output. A pass takes four columns if it can.
+func putWordCells(output []byte, stride int, cells []seriesCell, start, step int) {
+	const groupBytes = 4 * wordCellBytes
+	for ; len(cells) >= 4; output, cells = output[groupBytes:], cells[4:] {
+		first := cells[0].numbers
+		second, third, fourth := cells[1].numbers[:len(first)], cells[2].numbers[:len(first)], cells[3].numbers[:len(first)]
+		for offset, index := 0, start; offset+groupBytes <= len(output); offset, index = offset+stride, index+step {
+			group := (*[groupBytes]byte)(output[offset : offset+groupBytes])
+			putWordCell(group[:], first[index])
+			putWordCell(group[wordCellBytes:], second[index])
+			putWordCell(group[2*wordCellBytes:], third[index])
+			putWordCell(group[3*wordCellBytes:], fourth[index])
+		}
 	}
+	for ; len(cells) > 0; output, cells = output[wordCellBytes:], cells[1:] {
+		numbers := cells[0].numbers
+		for offset, index := 0, start; offset+wordCellBytes <= len(output); offset, index = offset+stride, index+step {
+			putWordCell(output[offset:offset+wordCellBytes], numbers[index])
+		}
+	}
+}
+
+func putWordCell(output []byte, number int64) {
+	cell := (*[wordCellBytes]byte)(output)
+	cell[0] = 8 << cellFlagBits
+	binary.BigEndian.PutUint64(cell[1:], uint64(number))
 }
 
 // putCells fills data with the cells of the row at index, and returns their length.

@@ -177,7 +177,7 @@ func (w *valuesWriter) convertIntegers(length uint32) (numberCount int) {
 // hasFewDistantNumbers reports whether a sample suggests an enumeration, such as short words.
 func (w *valuesWriter) hasFewDistantNumbers() bool {
 	drawn := drawSample(w.numbers)
-	slices.Sort(drawn[:])
+	drawn.sortElements()
 	distinct := slices.Compact(drawn[:])
 	if len(w.numbers) < 2*sampleCount || len(distinct) > sampleCount/2 || distinct[0] == 0 {
 		return false

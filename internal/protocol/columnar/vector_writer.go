@@ -47,9 +47,19 @@ func drawSample(values []int64) (drawn sample) {
 	return drawn
 }
 
+// sortElements has no branch on the elements, which would be mispredicted.
+func (s *sample) sortElements() {
+	for end, carried := range s {
+		for index, value := range s[:end] {
+			s[index], carried = min(value, carried), max(value, carried)
+		}
+		s[end] = carried
+	}
+}
+
 // estimateBits sorts the sample, and returns about the bits that its elements need together.
 func (s *sample) estimateBits() (bitCount int) {
-	slices.Sort(s[:])
+	s.sortElements()
 	for _, value := range s {
 		bitCount += bits.Len64(getDistance(value, s[sampleCount/2]))
 	}
@@ -81,7 +91,7 @@ func (p *packing) selectWidth(residuals []int64) {
 		return
 	}
 	drawn := drawSample(residuals)
-	slices.Sort(drawn[:])
+	drawn.sortElements()
 	// A few low elements must not widen all others, so they become patches too.
 	origin := lowest
 	if threshold, _ := drawn.getInlierRange(); lowest < threshold {
@@ -102,8 +112,13 @@ func (p *packing) selectWidth(residuals []int64) {
 func (p *packing) selectPatches(origin int64, span uint64) {
 	// Two histograms halve the chain of dependent increments.
 	var widthCounts [2][65]uint32
-	for index, residual := range p.residuals {
-		widthCounts[index&1][bits.Len64(uint64(residual-origin))]++
+	rest := p.residuals
+	for ; len(rest) >= 2; rest = rest[2:] {
+		widthCounts[0][bits.Len64(uint64(rest[0]-origin))]++
+		widthCounts[1][bits.Len64(uint64(rest[1]-origin))]++
+	}
+	for _, residual := range rest {
+		widthCounts[0][bits.Len64(uint64(residual-origin))]++
 	}
 	count, patchCount := len(p.residuals), 0
 	for width := 63; width >= 0; width-- {
@@ -129,11 +144,18 @@ func (w *sectionWriter) writePacked(values []int64, origin int64, width uint8) {
 	packed, mask := w.payload[start:start+byteCount+8], uint64(1)<<width-1
 	var word uint64
 	var offset, usedBits uint
-	for _, value := range values {
-		word |= uint64(value-origin) & mask << (usedBits & 63)
+	putField := func(field uint64, bitCount uint) {
+		word |= field << (usedBits & 63)
 		binary.LittleEndian.PutUint64(packed[offset:offset+8], word)
-		usedBits += uint(width)
+		usedBits += bitCount
 		offset, word, usedBits = offset+usedBits>>3, word>>(usedBits&^7), usedBits&7
+	}
+	for unit := mask + 1; 4*uint(width) <= maxPackedWidth && len(values) >= 4; values = values[4:] {
+		high := uint64(values[2]-origin)&mask + unit*(uint64(values[3]-origin)&mask)
+		putField(uint64(values[0]-origin)&mask+unit*(uint64(values[1]-origin)&mask+unit*high), 4*uint(width))
+	}
+	for _, value := range values {
+		putField(uint64(value-origin)&mask, uint(width))
 	}
 }
 

@@ -69,7 +69,7 @@ func (w *Writer) HasRegularKeys(minSeriesLength int) bool {
 	for position := range steps {
 		steps[position] = int64(runs[getSampleIndex(position, len(runs))].Step / 2)
 	}
-	slices.Sort(steps[:])
+	steps.sortElements()
 	return len(w.states) >= minRunLength*len(runs) || steps[sampleCount-3]/2 <= steps[2]
 }
 
@@ -182,7 +182,10 @@ func (w *Writer) addCells(index int, delta *row.Delta) bool {
 		} else if start, valueBytes = w.addCellHeader(column, index, delta, start); start == 0 {
 			break
 		}
-		column.spans = append(extendSlice(column.spans, index), span{uint32(base + start), uint32(base + start + valueBytes)})
+		if len(column.spans) < index {
+			column.spans = extendSlice(column.spans, index)
+		}
+		column.spans = append(column.spans, span{uint32(base + start), uint32(base + start + valueBytes)})
 		start, addedCount = start+valueBytes, addedCount+1
 	}
 	if addedCount < len(w.layoutColumns) || start != len(data) {
