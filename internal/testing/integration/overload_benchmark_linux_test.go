@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -30,7 +31,7 @@ var (
 	overloadDuration    = flag.Duration("overload-duration", 12*time.Second, "duration of that load")
 	overloadTimeout     = flag.Duration("overload-timeout", 5*time.Second, "timeout of its calls; 0 for none")
 	overloadClientCount = flag.Int("overload-clients", 64, "number of its clients")
-	overloadCoreCount   = flag.Int("overload-cores", 1, "cores that its nodes share")
+	overloadCoreCount   = flag.Int("overload-cores", 0, "cores of each of its servers, and of its gateway; 0 puts all nodes on one core")
 )
 
 const (
@@ -49,7 +50,7 @@ func runOnGoroutine(call func(ctx context.Context, clientIndex int) error) start
 }
 
 // BenchmarkOverload offers each kind of call at a multiple of the capacity, the best rate of closed loops with up to 200 ms of work in flight.
-// All nodes share the first cores and the callers get the others. It reports the goodput of the load's
+// The nodes have the first cores and the callers get the others. It reports the goodput of the load's
 // second half, the latency of gets beside it from this process and from another, and that of the same calls from 2 s after it. Goodput and the offered load are
 // relative to the highest rate seen, because the open loop can exceed the closed ones. See journal/goodput.md.
 func BenchmarkOverload(b *testing.B) {
@@ -58,7 +59,7 @@ func BenchmarkOverload(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	for _, kind := range []string{"get", "put", "multi_get", "batch", "scan", "count", "aggregate", "gateway_get", "gateway_frames", "gateway_batch", "gateway_scan"} {
 		b.Run(kind, func(b *testing.B) {
-			pinProcess(b, ownPID, cores[:min(len(cores), 4)]...) // The nodes get that many processors.
+			pinProcess(b, ownPID, cores[:min(len(cores), cmp.Or(*overloadCoreCount, 4))]...) // The nodes get that many processors.
 			f := newFixture(b, localcluster.Options{ServerCount: 3, Gateway: strings.HasPrefix(kind, "gateway")})
 			require.NoError(b, f.writeBatch(writerCount*overloadRowsPerRegion, func(index int) *client.Mutation {
 				return newRowMutation(getSpreadKey(index), 1).Set(family, "n", []byte("1.5"))
@@ -67,8 +68,7 @@ func BenchmarkOverload(b *testing.B) {
 			for index := range tables {
 				tables[index] = f.openClient().Table(tableName).WithRowReuse()
 			}
-			f.pinNodes(cores[:*overloadCoreCount], f.listAllNames()...)
-			pinProcess(b, ownPID, cores[*overloadCoreCount:]...)
+			pinProcess(b, ownPID, f.assignCores(cores)...)
 			f.measureOverload(b, f.newOverloadCall(kind, tables), f.newOverloadCall("get", tables))
 		})
 	}
@@ -105,8 +105,20 @@ func (f *fixture) pinNodes(cores []string, names ...string) {
 	}
 }
 
-func (f *fixture) listAllNames() []string {
-	return slices.Concat(f.ListServerNames(), f.ListCoordinatorNames(), f.ListGatewayNames())
+// assignCores pins the nodes, and returns the cores that remain.
+func (f *fixture) assignCores(cores []string) []string {
+	names := slices.Concat(f.ListServerNames(), f.ListGatewayNames())
+	if *overloadCoreCount == 0 {
+		f.pinNodes(cores[:1], append(names, f.ListCoordinatorNames()...)...)
+		return cores[1:]
+	}
+	require.Greater(f.t, len(cores), len(names)**overloadCoreCount, "cores for the nodes and the callers")
+	for _, name := range names {
+		f.pinNodes(cores[:*overloadCoreCount], name)
+		cores = cores[*overloadCoreCount:]
+	}
+	f.pinNodes(cores, f.ListCoordinatorNames()...)
+	return cores
 }
 
 // openLoop starts calls at a fixed rate, whatever their latency.

@@ -30,7 +30,20 @@ func checkCount(count, expectedCount int, err error) error {
 	return err
 }
 
-func drawStoredKey() []byte { return getSpreadKey(rand.IntN(writerCount * overloadRowsPerRegion)) }
+// joinStoredKeys formats the keys once, which took a third of the time of the callers of multi-gets.
+var joinStoredKeys = sync.OnceValue(func() (keys []byte) {
+	for index := range writerCount * overloadRowsPerRegion {
+		keys = append(keys, getSpreadKey(index)...)
+	}
+	return keys
+})
+
+func drawStoredKey() []byte {
+	const keyCount = writerCount * overloadRowsPerRegion
+	keys := joinStoredKeys()
+	keyBytes := len(keys) / keyCount
+	return keys[rand.IntN(keyCount)*keyBytes:][:keyBytes:keyBytes]
+}
 
 // drawStoredRange returns rowCount rows, which may be in two regions.
 func drawStoredRange(rowCount int) client.Range {
