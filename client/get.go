@@ -66,14 +66,16 @@ func (t *Table) MultiGetUpTo(ctx context.Context, keys [][]byte, selection *Sele
 		request.Target = target
 		return request.Append(payload)
 	})
-	rows := make([]Row, len(keys))
+	const maxCellCapacity = 32
+	rows, cellCapacity := make([]Row, len(keys)), 0
 	for index := range entries {
 		if !entries[index].isDone {
 			return rows[:index], nil
 		}
 		err := entries[index].err
 		if err == nil {
-			rows[index], err = new(Buffer).decodeFirstRow(entries[index].reply, t.admitRow)
+			rows[index], err = (&Buffer{cellCapacity: cellCapacity}).decodeFirstRow(entries[index].reply, t.admitRow)
+			cellCapacity = min(len(rows[index].Cells), maxCellCapacity) // Rows tend to be alike, and a growth would triple their garbage.
 		}
 		if err != nil {
 			return nil, t.wrapError("get row", keys[index], err)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"unsafe"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -58,6 +59,8 @@ func (r Row) Clone() Row { return new(rowCopier).copyRow(r, 1) }
 type Buffer struct {
 	reply []byte
 	cells []row.Cell
+	// cellCapacity is zero, or the capacity with which cells begins.
+	cellCapacity int
 }
 
 // decodeFirstRow returns the row of a get's page, which may be empty.
@@ -68,7 +71,7 @@ func (b *Buffer) decodeFirstRow(page []byte, admitRow rowAdmission) (Row, error)
 		return Row{}, reader.Err()
 	}
 	if b.cells == nil {
-		b.cells = make([]row.Cell, 0, 8)
+		b.cells = make([]row.Cell, 0, cmp.Or(b.cellCapacity, 8))
 	}
 	var err error
 	if admitRow != nil {
