@@ -238,28 +238,37 @@ func (b *batch) waitForTurns(rowCount int, getTarget func(index int) clientrpc.T
 	if b.hasTurns || b.progress.isBegun() {
 		return nil
 	}
-	b.hasTurns, rowCount = true, min(rowCount, batchWindowSize)
-	var sample [sampledEntryCount]route
-	owners := sample[:0]
-	for index := 0; index < rowCount; index += 1 + rowCount/sampledEntryCount {
-		owner, _ := b.table.client.router.cache.Load().findRoute(b.table.name, getTarget(index))
-		owners = append(owners, owner)
-	}
-	slices.SortFunc(owners, func(a, b route) int { return cmp.Compare(a.location.ServerID, b.location.ServerID) })
-	for index := 0; index < len(owners) && err == nil; index++ {
-		if owner := &owners[index]; (index == 0 || owner.location.ServerID != owners[index-1].location.ServerID) && b.needsTurn(owner) {
+	b.hasTurns = true
+	cache := b.table.client.router.cache.Load()
+	for _, sample := range sampleOwners(cache, b.table.name, min(rowCount, batchWindowSize), getTarget) {
+		if owner, _ := cache.findRoute(b.table.name, getTarget(sample.entryIndex)); err == nil && b.needsTurn(&owner) {
 			var turn *rpc.Turn
-			turn, err = b.waitForTurn(owner, len(b.turns) > 0)
+			turn, err = b.waitForTurn(&owner, b.turns)
 			b.turns = append(b.turns, turn)
 		}
 	}
 	return err
 }
 
-func (b *batch) finishTurns() {
-	for _, turn := range b.turns {
-		turn.FinishTurn()
+// ownerSample is a server and one of its entries. Routes would fill the stack of each waiting batch, which every garbage collection scans.
+type ownerSample struct {
+	serverID   uint64
+	entryIndex int
+}
+
+// sampleOwners returns distinct servers in ascending order.
+func sampleOwners(cache *locationCache, tableName string, rowCount int, getTarget func(index int) clientrpc.Target) []ownerSample {
+	samples := make([]ownerSample, 0, min(rowCount, sampledEntryCount))
+	for index := 0; index < rowCount; index += 1 + rowCount/sampledEntryCount {
+		owner, _ := cache.findRoute(tableName, getTarget(index))
+		samples = append(samples, ownerSample{owner.location.ServerID, index})
 	}
+	slices.SortFunc(samples, func(a, b ownerSample) int { return cmp.Compare(a.serverID, b.serverID) })
+	return slices.CompactFunc(samples, func(a, b ownerSample) bool { return a.serverID == b.serverID })
+}
+
+func (b *batch) finishTurns() {
+	finishTurns(b.turns)
 	b.hasTurns, b.turns = false, nil
 }
 

@@ -94,7 +94,7 @@ func (o *operation) sendUntilAnswered(method rpc.Method, target clientrpc.Target
 	for err == nil {
 		destination, err = o.findRoute(target)
 		if err == nil && turn == nil && o.needsTurn(&destination) {
-			turn, err = o.waitForTurn(&destination, false)
+			turn, err = o.waitForTurn(&destination, nil)
 			continue
 		}
 		if err != nil {

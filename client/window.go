@@ -90,11 +90,12 @@ func (o *operation) needsTurn(destination *route) bool {
 
 // waitForTurn returns once the operation may send to destination, or that route has changed. The caller then
 // finds the route again, and finishes the turn after it has sent its request. An error ends the operation.
-func (o *operation) waitForTurn(destination *route, hasOtherTurn bool) (*rpc.Turn, error) {
+// heldTurns are finished if destination stalls, because they keep other calls from their servers.
+func (o *operation) waitForTurn(destination *route, heldTurns []*rpc.Turn) (*rpc.Turn, error) {
 	o.beginStall()
 	terms, start := o.getTerms(), time.Now()
-	turn := destination.server.connection.RequestTurn(terms.Window, admission.Terms{Timeout: terms.Timeout, HasBegun: hasOtherTurn})
-	err := o.awaitDecision(turn, destination)
+	turn := destination.server.connection.RequestTurn(terms.Window, admission.Terms{Timeout: terms.Timeout, HasBegun: len(heldTurns) > 0})
+	err := o.awaitDecision(turn, destination, heldTurns)
 	waitDuration := time.Since(start)
 	o.isDelayed = terms.AfterWait(waitDuration).IsDelayed
 	o.stallTime = o.stallTime.Add(waitDuration) // The wait lengthens no backoff.
@@ -104,17 +105,29 @@ func (o *operation) waitForTurn(destination *route, hasOtherTurn bool) (*rpc.Tur
 	return turn, err
 }
 
+func finishTurns(turns []*rpc.Turn) {
+	for _, turn := range turns {
+		turn.FinishTurn()
+	}
+}
+
 // awaitDecision does the watchdog's work, because the calls that fill the window may all have expired.
 // None would then ask for a new owner, or replace a silent connection.
-func (o *operation) awaitDecision(turn *rpc.Turn, destination *route) error {
+func (o *operation) awaitDecision(turn *rpc.Turn, destination *route, heldTurns []*rpc.Turn) error {
 	router, connection := &o.table.client.router, destination.server.connection
 	knownSilence, silenceChecks := silence{time.Now(), connection.GetProgress()}, time.Tick(silenceCheckInterval)
+	var stalled <-chan time.Time
+	if len(heldTurns) > 0 {
+		stalled = time.After(time.Until(turn.StallTime))
+	}
 	router.poller.waiterCount.Add(1)
 	defer router.poller.waiterCount.Add(-1)
 	for cache, decided := router.cache.Load(), turn.Decided; !cache.isRerouted(o.table.name, destination); cache = router.cache.Load() {
 		router.poller.startPoll()
 		select {
 		case <-cache.replaced:
+		case <-stalled:
+			finishTurns(heldTurns)
 		case <-silenceChecks:
 			router.watchdog.recordUnansweredLookup(connection, knownSilence)
 		case <-decided:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,6 +81,43 @@ func TestFailoverRefusesNoCallThatWaitsForAWindow(t *testing.T) {
 				}
 				calls.Wait()
 				require.Len(t, f.getValue("x"), 3*callCount)
+			})
+		})
+	}
+}
+
+// The silent server answers no batch before its deadline, and keeps its regions. Batches take their turns in the order of the server ids.
+func TestBatchThatWaitsForASilentServerKeepsNoTurnOfAnOverloadedOne(t *testing.T) {
+	for _, keys := range [][2]string{{"a", "z"}, {"z", "a"}} {
+		overloadedKey, silentKey := keys[0], keys[1]
+		t.Run(overloadedKey, func(t *testing.T) {
+			runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+				f.splitBetweenServers("m")
+				f.getValue("a")
+				f.throttleLimiter(f.Servers[f.findOwner(overloadedKey)].GetBatchLimiter())
+				for limiter := f.Servers[f.findOwner(silentKey)].GetBatchLimiter(); limiter.TryAcquire(); {
+					defer limiter.Release()
+				}
+				var batches sync.WaitGroup
+				var successCount atomic.Int64
+				const slotCount = overloadSeconds * int(time.Second/slotInterval)
+				for index := range 3 * slotCount {
+					secondKey := overloadedKey
+					if index%10 == 0 {
+						secondKey = silentKey
+					}
+					mutations := []*client.Mutation{newPut(overloadedKey+"1", "1"), newPut(overloadedKey+"2", "2"), newPut(secondKey+"3", "3"), newPut(secondKey+"4", "4")}
+					batches.Go(func() {
+						ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
+						defer cancel()
+						if _, err := f.table.MutateBatch(ctx, mutations); err == nil {
+							successCount.Add(1)
+						}
+					})
+					time.Sleep(slotInterval / 3)
+				}
+				batches.Wait()
+				require.Greater(t, int(successCount.Load()), slotCount*8/10)
 			})
 		})
 	}

@@ -22,6 +22,8 @@ const (
 	minCalmLimit, maxCalmLimit = 300 * time.Millisecond, time.Second
 	// A reply may wait for the poller, and then for its reader, each as long as a goroutine does.
 	ownDelayFactor = 2
+	// A window in which no call has succeeded for stalledWindowDuration is stalled.
+	stalledWindowDuration = 500 * time.Millisecond
 )
 
 // shedDetail marks the refusals of an admission.Queue.
@@ -62,6 +64,8 @@ type windowState struct {
 	// sentCount counts the unanswered calls that began an operation, and turnCount the admitted Turns.
 	sentCount, turnCount int
 	queue                admission.Queue
+	// progressTime is that of the last reply that was no error.
+	progressTime time.Time
 }
 
 // bulkCall is an unanswered call that began an operation outside WindowRow.
@@ -137,7 +141,9 @@ func (l *backlogLimit) recordReply(reply header) {
 	}
 	delete(l.bulkCalls, reply.callID)
 	state := &l.windows[call.window]
-	state.sentCount--
+	if state.sentCount--; Code(reply.kind) == CodeOK {
+		state.progressTime = time.Now()
+	}
 	if delay := reply.getQueueDelay(); delay > l.targetDelay {
 		l.shrinkWindow(call.window, call.sentCount, delay)
 	} else if time.Duration(call.sentCount)*l.targetDelay >= time.Duration(state.size+1)*delay {
@@ -235,6 +241,8 @@ func (c *clientConn) admitTurnsLocked() {
 // Turn is the position of a call in the queue of a full Window other than WindowRow.
 type Turn struct {
 	*admission.Waiter
+	// StallTime is when the window counts as stalled, unless a call has succeeded since the turn was requested.
+	StallTime  time.Time
 	conn       *clientConn
 	window     Window
 	isFinished bool
@@ -256,7 +264,8 @@ func (c *Client) RequestTurn(window Window, terms admission.Terms) *Turn {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	conn := c.current
-	turn := &Turn{Waiter: conn.backlog.windows[window].queue.AddWaiter(terms), conn: conn, window: window}
+	state := &conn.backlog.windows[window]
+	turn := &Turn{Waiter: state.queue.AddWaiter(terms), StallTime: state.progressTime.Add(stalledWindowDuration), conn: conn, window: window}
 	conn.admitTurnsLocked()
 	return turn
 }

@@ -42,5 +42,10 @@ func init() {
 			"frontend/bigtable/overload.go", "case call.FullMethodName != bigtablepb.Bigtable_ReadRows_FullMethodName:", "case call.FullMethodName == bigtablepb.Bigtable_PingAndWarm_FullMethodName:",
 			"frontend/bigtable", "OnlyALastingOverload",
 		},
+		{
+			"overload: a batch keeps no turn while another server stalls",
+			"../client/window.go", "if len(heldTurns) > 0 {", "if false {",
+			"server", "KeepsNoTurn",
+		},
 	}...)
 }
