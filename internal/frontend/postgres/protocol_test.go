@@ -239,3 +239,17 @@ func TestHeldCursorKeepsTheTimeAndZoneOfItsDeclaration(t *testing.T) {
 		assert.Equal(t, "34000", runQuery(connection, "BEGIN; DECLARE y CURSOR WITH HOLD FOR SELECT current_date; SET LOCAL TIME ZONE 'UTC'; COMMIT; FETCH y"))
 	})
 }
+
+func TestCursorThatReadsSettingsIsRefusedAfterTheyChange(t *testing.T) {
+	runWithFixture(t, Config{}, func(t *testing.T, f *fixture) {
+		for _, setting := range []string{"current_setting('application_name')", "(SELECT setting FROM pg_settings WHERE name = 'application_name')"} {
+			connection, query := f.openConnection(nil), "SELECT "+setting+" FROM generate_series(1, 3)"
+			require.Equal(t, "a", runQuery(connection, "SET application_name = 'a'; DECLARE h CURSOR WITH HOLD FOR "+query+"; FETCH h"))
+			require.Empty(t, runQuery(connection, "DECLARE other CURSOR WITH HOLD FOR SELECT 1; SET application_name = 'b'; CLOSE h"))
+			assert.Equal(t, "1", runQuery(connection, "FETCH other"))
+			assert.Equal(t, "b", runQuery(connection, "BEGIN; DECLARE c CURSOR FOR "+query+"; FETCH c"))
+			assert.Equal(t, "0A000", runQuery(connection, "SET application_name = 'c'; FETCH c"))
+			assert.Equal(t, "34000", runQuery(connection, "ROLLBACK; BEGIN; DECLARE h CURSOR WITH HOLD FOR "+query+"; SET LOCAL application_name = 'd'; COMMIT; FETCH h"))
+		}
+	})
+}

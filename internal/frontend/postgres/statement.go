@@ -48,8 +48,9 @@ type portal struct {
 	// copyFormat is set for COPY.
 	copyFormat *copyFormat
 
-	// conversion is set by the first execution.
+	// conversion and settings are set by the first execution.
 	conversion value.Context
+	settings   string
 	cancel     context.CancelCauseFunc
 	// remainingRowCount is how many more rows this Execute may send. It is negative without a limit.
 	remainingRowCount, rowCount int64
@@ -264,9 +265,9 @@ func (c *connection) advancePortal(p *portal, maxRowCount int64) (rowCount int64
 			p.reservedBytes += c.reserveMemory(suspendedPortalBytes)
 		}
 		ctx, cancel := context.WithCancelCause(c.ctx)
-		p.conversion, p.cancel = c.session.NewContext(ctx), cancel
-	} else if c.session.CheckTransaction(nil); c.session.NewContext(c.ctx).Location != p.conversion.Location {
-		panic(value.Unsupportedf("continuing a portal or cursor in another time zone"))
+		p.conversion, p.settings, p.cancel = c.session.NewContext(ctx), p.statement.FormatSettings(), cancel
+	} else if c.session.CheckTransaction(nil); c.hasOtherSettings(p) {
+		panic(value.Unsupportedf("continuing a portal or cursor after a change of the time zone, or of the settings that it reads,"))
 	}
 	c.beginActivity(p.statement.text, p.cancel)
 	previousRowCount, isSuspended := p.rowCount, false
@@ -283,6 +284,11 @@ func (c *connection) advancePortal(p *portal, maxRowCount int64) (rowCount int64
 	}
 	raiseError(value.SystemError, p.err)
 	return p.rowCount - previousRowCount
+}
+
+// hasOtherSettings reports whether a setting that the result of p may depend on has changed since its execution began.
+func (c *connection) hasOtherSettings(p *portal) bool {
+	return c.session.NewContext(c.ctx).Location != p.conversion.Location || p.statement.FormatSettings() != p.settings
 }
 
 func (c *connection) runPortal(p *portal, suspend func(struct{}) bool) {
@@ -364,10 +370,10 @@ func (c *connection) closePortal(name string) {
 	}
 }
 
-// endScope is sql.SessionOptions.EndScope. PostgreSQL computes a held cursor in the time zone of its commit, so one that began in another is closed.
+// endScope is sql.SessionOptions.EndScope. PostgreSQL computes a held cursor with the settings of its commit, so one that began with others is closed.
 func (c *connection) endScope(firstScopeID int64, isCommitted bool) {
 	for name, p := range c.portals {
-		if p.scopeID >= firstScopeID && (!p.isHeld || !isCommitted || p.conversion.Location != c.session.NewContext(c.ctx).Location) {
+		if p.scopeID >= firstScopeID && (!p.isHeld || !isCommitted || c.hasOtherSettings(p)) {
 			c.closePortal(name)
 		}
 	}

@@ -44,6 +44,7 @@ func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
 		arguments = append(arguments, order.expressions...)
 	}
 	resolved := b.resolveFunction(name, arguments)
+	b.readsSettings = b.readsSettings || name == "current_setting"
 	aggregate := resolved.function.Aggregate
 	isOrderedSet := aggregate != nil && aggregate.IsOrderedSet
 	if tree.AggStar && name != "count" || tree.AggWithinGroup != isOrderedSet || aggregate == nil && (tree.AggDistinct || tree.AggOrder != nil || filter != nil) ||

@@ -30,6 +30,8 @@ type binder struct {
 	tables         []table
 	reloadsSchemas bool
 	depth          int
+	// readsSettings is set by current_setting and pg_settings.
+	readsSettings bool
 }
 
 // enterLevel counts one level of recursion, until the result is called.

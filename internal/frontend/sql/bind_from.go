@@ -107,6 +107,7 @@ func (b *binder) bindTableName(s *scope, tree *ast.RangeVar) (_ relation, schema
 	}
 	if b.session.options.FindRelation != nil {
 		if virtual := b.session.options.FindRelation(tree.SchemaName, tree.RelName); virtual != nil {
+			b.readsSettings = b.readsSettings || tree.RelName == "pg_settings"
 			r := relation{columns: b.newColumns(virtual.Columns)}
 			r.plan = &rowsNode{name: tree.RelName, outputs: r.getExpressions(), listRows: func(x *execution) [][]value.Value { return virtual.ListRows(&x.Context) }}
 			return r, cmp.Or(tree.SchemaName, "pg_catalog")

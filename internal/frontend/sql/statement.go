@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -21,7 +22,8 @@ type Statement struct {
 	session *Session
 	tree    ast.Node
 	// query is nil unless the statement is a SELECT or an EXPLAIN.
-	query *boundQuery
+	query         *boundQuery
+	readsSettings bool
 }
 
 type boundQuery struct {
@@ -70,12 +72,20 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	query := b.bindQuery(&scope{}, tree)
 	outputs := query.getExpressions()
 	plan := b.optimizePlan(query.plan, outputs...)
-	statement.ParameterTypes = getTypes(mapSlice(b.parameters, requireTyped))
+	statement.ParameterTypes, statement.readsSettings = getTypes(mapSlice(b.parameters, requireTyped)), b.readsSettings
 	statement.query = &boundQuery{plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount}
 	if statement.Columns = describeColumns(query.columns); tree != statement.tree {
 		statement.Columns = []Column{{"QUERY PLAN", value.Text}}
 	}
 	return statement
+}
+
+// FormatSettings returns a text that changes with the session's settings if the statement can return one, and is otherwise empty.
+func (s *Statement) FormatSettings() string {
+	if !s.readsSettings {
+		return ""
+	}
+	return fmt.Sprintf("%q", s.session.current.values)
 }
 
 // ErrStopped is the error with which emit ends an execution without failing the transaction.
