@@ -234,8 +234,10 @@ func (n *scanNode) describeResult(w *explainer) []string {
 		if n.isReverse {
 			line += "; in descending key order"
 		}
-		if _, end := n.limit.evaluateBounds(w.x); end < math.MaxInt32 {
+		if _, end := n.limit.evaluateBounds(w.x); n.sortKeys == nil && end < math.MaxInt32 {
 			line += fmt.Sprint("; at most ", end)
+		} else if end <= maxTopRowCount {
+			line += fmt.Sprint("; only those that can be within the sort's limit of ", end)
 		}
 		return []string{line}
 	}

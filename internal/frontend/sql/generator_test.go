@@ -17,6 +17,9 @@ var queryGrammar = map[string]string{
 		`SELECT {any}, {any}, {any} FROM readings r WHERE meter_id = {meter}`,
 	"rowQuery": `SELECT *, {any} FROM readings r WHERE {filter} | SELECT * FROM readings r WHERE {filter} ORDER BY {keyOrder} {limit} | ` +
 		`SELECT meter_id, time, {exact} AS x FROM readings r WHERE {filter} ORDER BY x {direction}, 1, 2 {limit} | ` +
+		`SELECT * FROM readings r WHERE {filter} ORDER BY {column} {direction}, {keyOrder} {limit} | SELECT {column} FROM readings r WHERE {filter} ORDER BY 1 {direction} {limit} | ` +
+		`SELECT r.*, m.serial FROM {join} WHERE {joinFilter} ORDER BY {column} {direction}, r.time {direction}, r.meter_id, 8 {limit} | ` +
+		`SELECT meter_id, time, {formula} FROM readings r WHERE {filter} ORDER BY 3 {direction}, 2, 1 {limit} | ` +
 		`SELECT DISTINCT ON (meter_id) * FROM readings r WHERE {filter} ORDER BY meter_id {direction}, time {direction} | ` +
 		`SELECT DISTINCT ON (quality) * FROM readings r WHERE {filter} ORDER BY quality {direction}, time {direction}, meter_id | ` +
 		`SELECT DISTINCT {key}, {key} FROM readings r WHERE {filter} ORDER BY 1 {direction}, 2 {direction} {limit} | SELECT DISTINCT meter_id FROM readings r WHERE {keyFilter} | ` +
@@ -71,13 +74,16 @@ var queryGrammar = map[string]string{
 	"eventFilter": `true | r.kind {comparison} {kind} | r.kind IN ({kind}, {kind}) AND {keyFilter} | {keyFilter} | r.kind = {kind} AND r.meter_id = {meter} | r.note {not} LIKE {pattern}`,
 	"kind":        `'out' | 'outage' | 'out of range' | 'sag' | 'o' | 'out#1' | ''`,
 	"keyOrder":    `meter_id, time | meter_id DESC, time DESC | meter_id, time DESC | time {direction}, meter_id`,
+	"column":      `r.kwh | r.kwh | r.volts | r.quality | r.pulses | r.is_valid | r.time | r.meter_id`,
+	"formula0":    `r.kwh | r.kwh | r.pulses::numeric | (r.kwh * r.pulses) | (r.kwh * {numeric0})`,
+	"formula":     `{formula0} | ({formula} + {formula0}) | ({numeric0} - {formula}) | ({formula} * {formula0}) | round({formula}, {small}) | trunc({formula}, 1) | floor({formula}) | ceil({formula})`,
 	"direction":   `ASC | DESC | ASC | DESC | NULLS FIRST | DESC NULLS LAST`,
 	"limit":       ` |  | LIMIT 1 | LIMIT 7 | LIMIT 5 OFFSET 3 | OFFSET 2 | LIMIT 150`,
 	"not":         ` | NOT`, "all": ` | ALL`, "extreme": `min | max`, "comparison": `= | <> | < | <= | > | >=`, "inequality": `< | <= | > | >=`,
 	"having": `count(*) > 1 | sum(r.kwh) > 2 | min(r.volts) IS NOT NULL | true`,
 	"meter":  `1 | 2 | 3 | 4 | 10 | 11 | 42 | 100 | 101 | '42'`, "meterBound": `{meter} | {meter} | 12 | -1 | 3.5 | 4.0 | 10000000000 | NULL`,
 
-	"filter":    `{filter0} | {filter0} | {keyFilter} | {keyFilter} AND {filter} | ({filter} OR {filter}) | NOT ({filter}) | {bool}`,
+	"filter":    `{filter0} | {filter0} | {keyFilter} | {keyFilter} AND {filter} | ({filter} OR {filter}) | NOT ({filter}) | {bool} | {formula} {inequality} {numeric0}`,
 	"filter0":   `true | r.kwh {inequality} {numeric0} | r.quality {comparison} 'E' | r.is_valid | r.volts {inequality} 230 | r.pulses {not} IN (1, 2, {int0}) | r.kwh IS {not} NULL | {keyFilter0}`,
 	"keyFilter": `{keyFilter0} | {keyFilter0} | {keyFilter0} AND {keyFilter0} | ({keyFilter0} OR {keyFilter0})`,
 	"keyFilter0": `r.meter_id {comparison} {meterBound} | r.meter_id {not} IN ({meter}, {meterBound}, {meter}) | r.time {inequality} {instant} | {instant} {inequality} r.time | ` +
@@ -94,11 +100,12 @@ var queryGrammar = map[string]string{
 		`date_bin({stride}, r.time, timestamptz '2030-01-01 00:00:00.5+00')`,
 	"stride": `'15 minutes' | '1 hour' | '1 day' | '100 min' | '7 days'`,
 	"key": `r.meter_id | r.time | r.quality | r.is_valid | r.pulses | r.kwh | r.volts | {bucket} | {bucket} | {date0} | extract({field} FROM {moment}) | date_part('hour', {moment}) | ` +
-		`extract(hour FROM r.time)::int / 6 | floor(extract(epoch FROM r.time) / 900) * 900 | r.kwh::text | r.meter_id % 2 | {exact}`,
+		`extract(hour FROM r.time)::int / 6 | floor(extract(epoch FROM r.time) / 900) * 900 | r.kwh::text | r.meter_id % 2 | {exact} | round({formula}) | ({formula})::text`,
 	"exact": `{int} + 0 | round({numeric}, 4) | {text} || '' | ({bool}) IS TRUE | {timestamptz} + interval '0' | {date} + 0`,
 
 	"simpleAggregate": `{simpleCall} | {simpleCall} | {simpleCall} FILTER (WHERE {filter})`,
-	"simpleCall":      `count(*) | count(r.kwh) | count(r.time) | sum(r.kwh) | sum(r.pulses) | sum(r.volts) | avg(r.kwh) | avg(r.pulses) | avg(r.volts) | {extreme}(r.kwh) | {extreme}(r.volts) | {extreme}(r.quality) | {extreme}(r.time) | sum(r.meter_id)`,
+	"simpleCall": `count(*) | count(r.kwh) | count(r.time) | sum(r.kwh) | sum(r.pulses) | sum(r.volts) | avg(r.kwh) | avg(r.pulses) | avg(r.volts) | {extreme}(r.kwh) | {extreme}(r.volts) | {extreme}(r.quality) | {extreme}(r.time) | sum(r.meter_id) | ` +
+		`sum({formula}) | avg({formula}) | count({formula}) | round({extreme}({formula}), 9)`,
 	"aggregate": `{simpleAggregate} | {simpleAggregate} | {simpleAggregate} | {simpleAggregate} | count(DISTINCT {key}) | sum(DISTINCT r.kwh) | sum({numeric}) | avg({int}) | {extreme}(({text})::text) | {extreme}({bucket}) | ` +
 		`bool_and({bool}) | bool_or(r.is_valid) | stddev({numeric}) | var_pop(r.pulses) | variance(r.kwh) | string_agg(r.quality, ',' ORDER BY r.time, r.meter_id) | array_agg(DISTINCT r.pulses) | ` +
 		`percentile_cont({fraction}) WITHIN GROUP (ORDER BY r.kwh {direction}) | percentile_disc({fraction}) WITHIN GROUP (ORDER BY r.time) | mode() WITHIN GROUP (ORDER BY r.quality) | avg(r.time - '2026-01-01') | ` +

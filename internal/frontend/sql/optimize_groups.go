@@ -56,8 +56,7 @@ func (n *aggregateNode) pushPartialGroups(b *builder) {
 	if lastJoin != nil {
 		keyCount := len(p.groups.keys)
 		p.requireColumns(lastJoin.keys[probeSide]...)
-		// A scan for each class needs that only the key ranges decide a match.
-		if len(p.groups.keys) == keyCount || lastJoin.isPreserved != [2]bool{} || len(lastJoin.conditions) > 0 || len(lastJoin.keySets) > 1 || !lastJoin.hasKeyRanges() {
+		if len(p.groups.keys) == keyCount || !lastJoin.isDecidedByKeyRanges() {
 			lastJoin = nil
 		}
 	}
@@ -126,7 +125,7 @@ func (p *groupPlanner) addAggregate(partial aggregate.Function, column int, filt
 	}
 	name := "count(*)"
 	if partial != aggregate.FunctionCountRows {
-		name = partialNames[partial] + "(" + p.scan.columns[column].name + ")"
+		name = partialNames[partial] + "(" + describeExpression(nil, p.scan.getColumnExpression(column)) + ")"
 	}
 	if filter != nil {
 		name += " FILTER (WHERE " + describeExpression(nil, filter.condition) + ")"
@@ -139,6 +138,9 @@ func (p *groupPlanner) addAggregate(partial aggregate.Function, column int, filt
 func (p *groupPlanner) rewriteCall(original *aggregateCall) *aggregateCall {
 	call, name := *original, original.function.Name
 	column := p.scan.findColumn(call.arguments[0])
+	if name != "sum" { // rewriteSum first tries cheaper ways.
+		column = p.scan.compileColumn(call.arguments[0])
+	}
 	isExtreme := name == "min" || name == "max"
 	if call.isDistinct || isExtreme && column < 0 || name == "bool_and" || name == "bool_or" {
 		call.rewriteExpressions(p.rewriteKey) // The number of equal rows does not matter.

@@ -76,6 +76,11 @@ func (n *joinNode) hasKeyRanges() bool {
 		})
 }
 
+// isDecidedByKeyRanges reports whether this is an inner join in which each row of the probe side's exact key ranges has a match.
+func (n *joinNode) isDecidedByKeyRanges() bool {
+	return n.isPreserved == [2]bool{} && len(n.conditions) == 0 && len(n.keySets) == 1 && n.hasKeyRanges()
+}
+
 // joinSubquery returns the rows of n for which conditions hold. An EXISTS that is correlated only by the first key part of its table
 // would cost a request for each row, and becomes a join with the first row of each key. One table must be small, as meters are.
 func (n *scanNode) joinSubquery(b *builder, conditions []*expression) node {

@@ -59,6 +59,9 @@ func (n *scanNode) compileOperand(e *expression) *serverOperand {
 	if column := n.findColumn(e); column >= 0 {
 		return &serverOperand{aggregate.Operand{Column: column}, n.schema.Columns[column].Type, e}
 	}
+	if column := n.compileColumn(e); column >= 0 {
+		return &serverOperand{aggregate.Operand{Column: column}, schema.TypeNumeric, e}
+	}
 	if e.operation != callOperation || len(e.arguments) == 0 {
 		return nil
 	}

@@ -2,6 +2,8 @@ package sql
 
 import (
 	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 )
 
 // findColumn returns the index of the table's column that e reads, or -1 if e is anything else.
@@ -65,6 +67,28 @@ func provideOrder(plan node, order sortOrder) bool {
 		return order.isEqualTo(sortOrder{}.appendAscending(ascending...))
 	}
 	return false
+}
+
+// maxTopRowCount is the highest limit for which the servers rank rows. Beyond it a page would end before it could omit any.
+const maxTopRowCount = 2000
+
+// pushLimit lets the servers omit the rows beyond the sort's limit. Each row of the scan must reach the sort, and decide its order.
+func (n *sortNode) pushLimit() {
+	input := n.input
+	if join, isJoin := input.(*joinNode); isJoin && !join.isPreserved[buildSide] && (join.isPreserved[probeSide] || join.isDecidedByKeyRanges()) {
+		input = join.inputs[probeSide]
+	}
+	scan, isScan := input.(*scanNode)
+	if !isScan || n.limit.count == nil || scan.disablesPushdown || scan.prefixPartCount > 0 || scan.groups != nil || len(n.order.expressions) > aggregate.MaxSortKeyCount {
+		return
+	}
+	var keys []aggregate.SortKey
+	for index, direction := range n.order.directions {
+		if keys = append(keys, aggregate.SortKey{Column: scan.compileColumn(n.order.expressions[index]), IsDescending: direction.isDescending, AreNullsFirst: direction.areNullsFirst}); keys[index].Column < 0 {
+			return
+		}
+	}
+	scan.sortKeys, scan.limit = keys, n.limit
 }
 
 // findRunKeys finds the keys that are a prefix of a scan's row key. Rows come in key order, and partial

@@ -106,7 +106,7 @@ func (c *predicateCompiler) compileComparison(operator aggregate.Operator, left,
 
 // isFirstKeyPart reports whether IN on operand becomes key ranges, of which there may be any number.
 func (n *scanNode) isFirstKeyPart(operand aggregate.Operand) bool {
-	return n.schema.Columns[operand.Column].KeyIndex == 0 && operand.Function == aggregate.TimeIdentity && !operand.IsLocal
+	return operand.Column == n.schema.KeyParts[0].Column && operand.Function == aggregate.TimeIdentity && !operand.IsLocal
 }
 
 func hasSubquery(e *expression) bool {

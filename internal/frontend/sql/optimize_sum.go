@@ -34,8 +34,10 @@ func (p *groupPlanner) convertNumber(e *expression, target *value.Type) *express
 // becomes part of the group's key, so that sum(kwh * price) is price * sum(kwh) for each group.
 func (p *groupPlanner) rewriteSum(e *expression, filter *serverPredicate) *expression {
 	multiply, _, _ := function.Resolve("*", []*value.Type{value.Numeric, value.Numeric})
-	if operand := p.scan.compileOperand(e); operand != nil && operand.Function == aggregate.TimeIdentity {
-		return p.addAggregate(aggregate.FunctionSum, operand.Column, filter, value.Numeric)
+	if !e.isCallOf("*") || !e.arguments[0].isConstant && !e.arguments[1].isConstant {
+		if operand := p.scan.compileOperand(e); operand != nil && operand.Function == aggregate.TimeIdentity {
+			return p.addAggregate(aggregate.FunctionSum, operand.Column, filter, value.Numeric)
+		}
 	}
 	if split := p.splitCase(e, filter, func(result *expression) *expression { return result }); split != nil {
 		return split

@@ -16,11 +16,14 @@ type scanNode struct {
 	// columns has a slot for each column of the schema.
 	columns     []*expression
 	columnSlots slotSet
+	formulas    []serverFormula
 	predicates  []serverPredicate
 	// selectedColumns are indexes in columns.
 	selectedColumns      []int
 	isOrdered, isReverse bool
 	limit                rowLimit
+	// sortKeys, if set, make limit that of a sort above the scan.
+	sortKeys []aggregate.SortKey
 	// prefixPartCount, unless 0, keeps only the first row of those that agree in that many key parts.
 	prefixPartCount int
 	// groups, if set, replaces the rows by partial groups.
@@ -42,11 +45,13 @@ type serverAggregate struct {
 
 // buildSelect leaves out the group key that is stored in omittedKey, which may be nil.
 func (n *scanNode) buildSelect(x *execution, omittedKey *expression) *aggregate.Select {
-	query := &aggregate.Select{Schema: n.schema, Filter: n.buildFilter(x, omittedKey != nil)}
+	query := &aggregate.Select{Schema: n.schema, Formulas: n.buildFormulas(x), Filter: n.buildFilter(x, omittedKey != nil || n.sortKeys != nil)}
 	if n.groups == nil {
 		query.Columns, query.IsReverse = n.selectedColumns, n.isReverse
-		if _, end := n.limit.evaluateBounds(x); end < math.MaxInt32 {
+		if _, end := n.limit.evaluateBounds(x); n.sortKeys == nil && end < math.MaxInt32 {
 			query.Limit = int(end)
+		} else if end > 0 && end <= maxTopRowCount {
+			query.SortKeys, query.TopRowCount = n.sortKeys, int(end)
 		}
 		if n.prefixPartCount > 0 {
 			query.PrefixLimit, query.PrefixPartCount = 1, n.prefixPartCount

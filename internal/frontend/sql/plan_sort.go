@@ -103,6 +103,7 @@ func (n *limitNode) pushConditions(b *builder, conditions []*expression) node {
 	switch input := n.input.(type) {
 	case *sortNode:
 		input.limit = n.rowLimit
+		input.pushLimit()
 	case *scanNode:
 		input.limit = n.rowLimit
 	case *joinNode:

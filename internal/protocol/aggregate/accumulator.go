@@ -75,6 +75,8 @@ func (r *Reducer) addSpans(a *accumulator, spans []span) {
 		for _, rows := range spans {
 			r.addKeyParts(a, rows)
 		}
+	case a.cell.formula != nil && a.cell.hasVaryingScale():
+		a.addVaryingValues(spans)
 	case !a.cell.hasNumbers || a.followsMinimum: // Without numbers, each row is absent or an exception.
 	case a.function == FunctionSum:
 		a.addSums(spans)

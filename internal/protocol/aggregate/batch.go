@@ -36,7 +36,7 @@ type batchState struct {
 	boundaryIndex, boundaryNumber int
 	batchStart, batchRowCount     int
 	runs                          []keyRun
-	// variables is empty until loadVariable fills it.
+	// variables is empty until listVariables fills it.
 	variables            []int64
 	selected, exceptions []uint8
 	spans                []span
@@ -154,27 +154,41 @@ func (r *Reducer) reduceBatch(start, end int) int {
 	if r.Skip.PartCount == 0 && neededEnd == r.block.GetCount() {
 		neededEnd = 0
 	}
-	for _, cell := range r.cells {
-		if cell.loadVectors(r.vectors, start, end, neededEnd); count >= minBatchRowCount {
-			cell.markExceptions(r.exceptions)
+	loadCells := func(areLate bool) {
+		for _, cell := range r.cells {
+			if r.isLate(cell) == areLate {
+				if cell.loadVectors(r.vectors, start, end, neededEnd); count >= minBatchRowCount {
+					cell.markExceptions(r.exceptions)
+				}
+			}
 		}
 	}
-	if count >= minBatchRowCount {
-		r.computeMasks()
+	if loadCells(false); count >= minBatchRowCount && !r.computeMasks() {
+		fillMask(r.exceptions, true)
+	}
+	if !r.hasGroups() { // Each result takes the row path.
+		if r.selected == nil {
+			fillMask(r.exceptions, true)
+		} else if combineMasks(r.exceptions, r.exceptions, r.selected, true); bytes.IndexByte(r.exceptions, 1) < 0 {
+			r.ValidRowCount += count
+			return end
+		}
+		loadCells(true)
 	}
 	for index := 0; index < count; index++ {
-		if r.hasGroups() {
-			length := bytes.IndexByte(r.exceptions[index:], 1)
-			if length < 0 {
+		length := 0
+		if r.exceptions[index] == 0 {
+			if length = bytes.IndexByte(r.exceptions[index:], 1); length < 0 {
 				length = count - index
 			}
-			if r.addRows(index, index+length); index+length == count {
-				break
-			}
-			index += length
-		} else if r.exceptions[index] == 0 && r.selected != nil && r.selected[index] == 0 {
-			r.ValidRowCount++
-			continue
+		}
+		if r.hasGroups() {
+			r.addRows(index, index+length)
+		} else {
+			r.ValidRowCount += length
+		}
+		if index += length; index == count {
+			break
 		}
 		if r.key, r.rowIndex = nil, start+index; r.isOverBudget() {
 			r.stopAt(r.getKey())
@@ -188,9 +202,22 @@ func (r *Reducer) reduceBatch(start, end int) int {
 	return end
 }
 
-func (r *Reducer) computeMasks() {
+// isLate reports whether only the result rows need cell, so that no mask does.
+func (r *Reducer) isLate(cell *cellInput) bool { return cell.stage == stageResults && !r.hasGroups() }
+
+// computeMasks reports false if the whole batch must take the row path.
+func (r *Reducer) computeMasks() (fits bool) {
+	r.selected = nil
+	for _, cell := range r.formulas {
+		if !r.isLate(cell) && !cell.computeVectors(r.batchRowCount) {
+			return false
+		}
+	}
 	if r.computeVariableResults(); r.filter != nil {
 		r.selected = r.computeMask(r.filter)
+	}
+	if r.cutoff != nil {
+		r.selected = intersectMasks(&r.bound.mask, r.computeBoundMask(), r.selected)
 	}
 	for _, a := range r.accumulators {
 		if a.mask = r.selected; a.filter != nil {
@@ -205,6 +232,7 @@ func (r *Reducer) computeMasks() {
 			r.constantKeys[index], r.generation = r.values[column], r.generation+1
 		}
 	}
+	return true
 }
 
 // loadVariable sets the variable's value to that of the batch's row at index.
@@ -214,14 +242,18 @@ func (r *Reducer) loadVariable(index int) {
 	}
 	number := r.runs[0].first + int64(index)*r.runs[0].step
 	if index >= r.runs[0].count {
-		for position := 0; len(r.variables) < r.batchRowCount; position++ {
-			for run, element := &r.runs[position], 0; element < run.count; element++ {
-				r.variables = append(r.variables, run.first+int64(element)*run.step)
-			}
-		}
-		number = r.variables[index]
+		number = r.listVariables()[index]
 	}
 	r.values[r.variable] = newKeyValue(r.columns[r.variable].Type, number)
+}
+
+func (r *Reducer) listVariables() []int64 {
+	for position := 0; len(r.variables) < r.batchRowCount; position++ {
+		for run, element := &r.runs[position], 0; element < run.count; element++ {
+			r.variables = append(r.variables, run.first+int64(element)*run.step)
+		}
+	}
+	return r.variables
 }
 
 func (r *Reducer) loadRow(index int) {
@@ -309,7 +341,11 @@ func findChange[Element int32 | int64](elements []Element, start int) int {
 func (r *Reducer) findCellSpan(start, end int) (spanEnd int, group int32) {
 	r.loadVariable(start)
 	for _, cell := range r.cellKeys {
-		if cell.loadRow(start, &r.values[cell.index]); cell.isPending {
+		if cell.formula != nil {
+			if r.values[cell.index] = cell.getValue(start); cell.hasVaryingScale() {
+				end = start + 1
+			}
+		} else if cell.loadRow(start, &r.values[cell.index]); cell.isPending {
 			r.values[cell.index], _ = cell.DecodeCell(cell.pending)
 		}
 		for _, vector := range [...][]int64{cell.codes, cell.numbers} {

@@ -30,14 +30,25 @@ func (c *codeCache) getEntries(blockNumber int) *[maxCode + 1]uint8 {
 	return c.entries
 }
 
+// A stage is the first step that reads a cell. A row that an earlier step rejects needs no decoding of it.
+type stage uint8
+
+const (
+	stageFilter stage = iota
+	stageSortKeys
+	stageResults
+)
+
 // cellInput is a column outside the key that a plan reads.
 type cellInput struct {
 	*schema.Column
 	index int
 	// isFirst stands for the first cell of each row, whatever its name.
-	isFirst    bool
-	isInFilter bool
-	// needsNumbers is set for a sum, a minimum or a maximum, which take no strings as a vector.
+	isFirst bool
+	stage   stage
+	// formula is nil for a stored column.
+	formula *formula
+	// needsNumbers is set for a sum, a minimum, a maximum or a formula, which take no strings as a vector.
 	needsNumbers bool
 	// pending is the current row's cell, if isPending says that it is not decoded yet.
 	pending   []byte

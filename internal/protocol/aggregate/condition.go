@@ -169,11 +169,9 @@ func (c *condition) compareNumbers(cell *cellInput) {
 		c.boundsFormat, c.equalStart, c.equalEnd = format, searchOrder(0), searchOrder(1)
 		c.hasBounds = c.equalStart > -maxBoundNumber && c.equalEnd < maxBoundNumber
 	}
-	mask, accepted, equalStart, equalEnd := c.mask, c.accepted, c.equalStart, c.equalEnd
+	mask := c.mask
 	if c.hasBounds {
-		for index, number := range numbers {
-			mask[index] = accepted >> ((convertFlag(number >= equalStart) + convertFlag(number >= equalEnd)) & 3) & 1
-		}
+		c.markNumbers(numbers)
 		return
 	}
 	for index, number := range numbers {
@@ -182,5 +180,21 @@ func (c *condition) compareNumbers(cell *cellInput) {
 		} else {
 			mask[index] = uint8(convertFlag(c.testValue(cell.convertNumber(number))))
 		}
+	}
+}
+
+// markNumbers sets mask by the order of each number and those from equalStart to before equalEnd.
+func (c *condition) markNumbers(numbers []int64) {
+	mask, accepted, equalStart, equalEnd := c.mask[:len(numbers)], c.accepted, c.equalStart, c.equalEnd
+	getResult := func(number int64) uint8 {
+		return accepted >> ((convertFlag(number >= equalStart) + convertFlag(number >= equalEnd)) & 3) & 1
+	}
+	// A selective comparison, such as the bound of a ranking, has one result for most batches.
+	if lowest, highest := columnar.FindExtremes(numbers); highest < equalStart || lowest >= equalEnd {
+		fillMask(mask, getResult(lowest) != 0)
+		return
+	}
+	for index, number := range numbers {
+		mask[index] = getResult(number)
 	}
 }

@@ -242,8 +242,9 @@ func searchNumbers(low, high int64, hasReached func(int64) bool) int64 {
 // GetSelection returns the cells that the scans of a Select must read.
 func (p *Plan) GetSelection() row.Selection {
 	// A row exists if it has any cell, so no column can be left out.
-	isCell := func(column int) bool { return p.Schema.Columns[column].KeyIndex < 0 }
+	isCell := func(column int) bool { return p.getColumn(column).KeyIndex < 0 }
 	hasCells := slices.ContainsFunc(appendColumns(nil, p.Filter), isCell) || slices.ContainsFunc(p.Columns, isCell) ||
+		slices.ContainsFunc(p.SortKeys, func(key SortKey) bool { return isCell(key.Column) }) ||
 		slices.ContainsFunc(p.GroupKeys, func(key Operand) bool { return isCell(key.Column) }) ||
 		slices.ContainsFunc(p.Aggregates, func(a Aggregate) bool {
 			return a.Function != FunctionCountRows && isCell(a.Column) || slices.ContainsFunc(appendColumns(nil, a.Filter), isCell)
@@ -267,7 +268,7 @@ func (s *Select) Explain() (lines []string, _ error) {
 	listNames := func(columns []int) string {
 		var names []string
 		for _, column := range columns {
-			names = append(names, s.Schema.Columns[column].Name)
+			names = append(names, s.getColumn(column).Name)
 		}
 		return strings.Join(names, ", ")
 	}

@@ -42,6 +42,14 @@ func (p *Plan) Encode() ([]byte, error) {
 	for _, aggregate := range p.Aggregates {
 		buffer = appendPredicate(appendNumbers(buffer, int(aggregate.Function), aggregate.Column), aggregate.Filter)
 	}
+	buffer = appendNumbers(buffer, p.TopRowCount, len(p.SortKeys))
+	for _, key := range p.SortKeys {
+		buffer = appendNumbers(buffer, key.Column, convertFlag(key.IsDescending), convertFlag(key.AreNullsFirst))
+	}
+	buffer = appendNumbers(buffer, len(p.Formulas))
+	for _, f := range p.Formulas {
+		buffer = f.Constant.AppendEncoding(appendNumbers(buffer, int(f.Operator), f.Left, f.Right, f.Scale, int(f.Mode)))
+	}
 	if buffer = appendNumbers(buffer, convertFlag(p.Query != nil)); p.Query != nil {
 		buffer = p.Query.Append(buffer)
 	}
@@ -102,6 +110,9 @@ func (r *planReader) readTermCount() int {
 	return count * convertFlag(r.err == nil)
 }
 
+// readCountUpTo returns one more for a higher count, which Validate then refuses.
+func (r *planReader) readCountUpTo(maxCount int) int { return min(r.ReadCount(), maxCount+1) }
+
 func (r *planReader) readOperand() Operand {
 	o := Operand{Column: r.readInt(), Function: TimeFunction(r.readEnum()), IsLocal: r.readInt() != 0}
 	if !o.isColumn() {
@@ -132,12 +143,17 @@ func (r *planReader) readPredicate(depth int) *Predicate {
 	}
 	p.Values = make([]schema.Value, count*convertFlag(r.err == nil))
 	for index := range p.Values {
-		var isValid bool
-		if p.Values[index], isValid = schema.ReadValue(&r.Decoder); !isValid {
-			r.err = cmp.Or(r.err, fmt.Errorf("a constant has an unknown type, or over %d digits", schema.MaxNumericDigits))
-		}
+		p.Values[index] = r.readValue()
 	}
 	return p
+}
+
+func (r *planReader) readValue() schema.Value {
+	value, isValid := schema.ReadValue(&r.Decoder)
+	if !isValid {
+		r.err = cmp.Or(r.err, fmt.Errorf("a constant has an unknown type, or over %d digits", schema.MaxNumericDigits))
+	}
+	return value
 }
 
 // DecodePlan returns the valid plan of a result of Encode and a request's ranges. It aliases both.
@@ -157,6 +173,15 @@ func DecodePlan(encoding []byte, ranges []row.Range) (*Plan, error) {
 	}
 	for range r.readTermCount() {
 		p.Aggregates = append(p.Aggregates, Aggregate{Function: Function(r.readEnum()), Column: r.readInt(), Filter: r.readPredicate(1)})
+	}
+	p.TopRowCount = r.readInt()
+	for range r.readCountUpTo(MaxSortKeyCount) {
+		p.SortKeys = append(p.SortKeys, SortKey{Column: r.readInt(), IsDescending: r.readInt() != 0, AreNullsFirst: r.readInt() != 0})
+	}
+	for range r.readCountUpTo(maxFormulaCount) {
+		p.Formulas = append(p.Formulas, Formula{
+			Operator: FormulaOperator(r.readEnum()), Left: r.readInt(), Right: r.readInt(), Scale: r.readInt(), Mode: schema.RoundingMode(r.readEnum()), Constant: r.readValue(),
+		})
 	}
 	if r.readInt() != 0 {
 		p.Query = ReadQuery(&r.Decoder)
@@ -181,7 +206,7 @@ func (p *Plan) validateAdditions() error {
 	if p.Query == nil {
 		return p.Skip.Rest.Validate()
 	}
-	if p.hasGroups() || p.Filter != nil || p.IsReverse || len(p.Columns)+p.Limit+p.PrefixLimit > 0 {
+	if p.hasGroups() || p.Filter != nil || p.IsReverse || len(p.Columns)+len(p.SortKeys)+len(p.Formulas)+p.Limit+p.PrefixLimit > 0 {
 		return errors.New("groups by prefix can have no other terms")
 	}
 	return cmp.Or(p.Skip.Rest.Validate(), p.Query.Validate())

@@ -37,12 +37,16 @@ type Reducer struct {
 	variable, queryColumn int
 	// keyTimeIndex is the key part that has the time of a Query, or -1.
 	keyTimeIndex int
-	cells        []*cellInput
-	filter       *condition
-	groupKeys    []*operand
-	accumulators []*accumulator
-	termCount    int
-	keys         keyFilter
+	// cells are stored, and formulas computed.
+	cells, formulas []*cellInput
+	filter          *condition
+	groupKeys       []*operand
+	accumulators    []*accumulator
+	termCount       int
+	keys            keyFilter
+	ranking
+	// stage is that of the cells that findCell adds.
+	stage stage
 
 	// values has the current row's element for each column that the plan reads.
 	values []schema.Value
@@ -75,7 +79,10 @@ func NewReducer(plan *Plan) *Reducer {
 	r.keys.plan, r.generation = &r.Plan, 1
 	if r.Schema != nil {
 		last := r.Schema.KeyParts[len(r.Schema.KeyParts)-1]
-		r.columns = r.Schema.Columns
+		r.columns = slices.Clip(r.Schema.Columns)
+		for range r.Formulas {
+			r.columns = append(r.columns, formulaColumn)
+		}
 		if lastType := r.columns[last.Column].Type; last.Width > 0 && last.Separator == "" && (lastType == schema.TypeBigint || lastType == schema.TypeTimestamp) {
 			r.variable = last.Column
 		}
@@ -83,11 +90,15 @@ func NewReducer(plan *Plan) *Reducer {
 	if r.Query != nil {
 		r.addQuery()
 	}
-	r.values, r.termCount = make([]schema.Value, len(r.columns)), 1+len(r.Columns)+len(r.GroupKeys)+len(r.Aggregates)
+	r.values, r.termCount = make([]schema.Value, len(r.columns)), 1+len(r.Columns)+len(r.SortKeys)+len(r.GroupKeys)+len(r.Aggregates)
 	r.filter = r.compileFilter(r.Filter)
-	for _, cell := range r.cells {
-		cell.isInFilter = true
+	r.stage = stageSortKeys
+	for _, key := range r.SortKeys {
+		if r.findCell(key.Column); r.bound == nil {
+			r.bound = &condition{operand: &operand{Operand: Operand{Column: key.Column}}, scope: r.getScope(key.Column)}
+		}
 	}
+	r.stage = stageResults
 	for _, column := range r.Columns {
 		r.findCell(column)
 	}
@@ -163,13 +174,23 @@ func (r *Reducer) findCell(column int) *cellInput {
 	if r.columns[column].KeyIndex >= 0 {
 		return nil
 	}
-	for _, cell := range r.cells {
+	inputs := r.cells
+	isFormula := len(r.Formulas) > 0 && column >= len(r.Schema.Columns)
+	if isFormula {
+		inputs = r.formulas
+	}
+	for _, cell := range inputs {
 		if cell.index == column {
 			return cell
 		}
 	}
-	r.cells = append(r.cells, &cellInput{Column: &r.columns[column], index: column, isFirst: r.Query != nil})
-	return r.cells[len(r.cells)-1]
+	cell := &cellInput{Column: &r.columns[column], index: column, isFirst: r.Query != nil, stage: r.stage}
+	if isFormula {
+		r.compileFormula(cell)
+	} else {
+		r.cells = append(r.cells, cell)
+	}
+	return cell
 }
 
 // ReduceRow implements row.Reducer.
@@ -287,10 +308,10 @@ func (r *Reducer) readKey(key []byte) (fits bool) {
 	return r.err == nil
 }
 
-// decodeCells decodes the pending cells that the filter reads, or the others, and reports whether they fit.
-func (r *Reducer) decodeCells(isInFilter bool) (fits bool) {
+// decodeCells decodes the pending cells of a stage, computes its formulas, and reports whether the cells fit.
+func (r *Reducer) decodeCells(current stage) (fits bool) {
 	for _, cell := range r.cells {
-		if !cell.isPending || cell.isInFilter != isInFilter {
+		if !cell.isPending || cell.stage != current {
 			continue
 		}
 		if r.values[cell.index], fits = cell.DecodeCell(cell.pending); !fits {
@@ -302,17 +323,28 @@ func (r *Reducer) decodeCells(isInFilter bool) (fits bool) {
 		}
 		r.work += len(cell.pending) / 4
 	}
+	for _, cell := range r.formulas {
+		if f := cell.formula; cell.stage == current && len(f.operands) == 0 {
+			r.values[cell.index] = f.Constant
+		} else if cell.stage == current {
+			r.values[cell.index] = f.computeValue(r.values[f.Left], r.values[f.operands[len(f.operands)-1].index])
+			r.work += rowWork * len(r.values[cell.index].GetText())
+		}
+	}
 	return true
 }
 
 // reduceValues is the row path. A cell that only a rejected row has is not read, so a filter can exclude an invalid row.
 func (r *Reducer) reduceValues() {
 	r.work += r.termCount * rowWork
-	if r.filter != nil && !r.decodeCells(true) {
+	if r.filter != nil && !r.decodeCells(stageFilter) {
 		return
 	}
 	isSelected := r.filter == nil || r.filter.evaluate(r.values)
-	if isSelected && !r.decodeCells(false) {
+	if isSelected && r.bound != nil {
+		isSelected = r.decodeCells(stageSortKeys) && r.rankRow()
+	}
+	if isSelected && !r.decodeCells(stageResults) {
 		return
 	}
 	if isSelected && !r.hasGroups() {

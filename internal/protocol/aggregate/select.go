@@ -17,6 +17,10 @@ const (
 	MaxSelectBytes = 1 << 20
 	// MaxConstantCount bounds the constants that do not become key ranges.
 	MaxConstantCount = 32 << 10
+	// MaxSortKeyCount bounds the SortKeys.
+	MaxSortKeyCount = 32
+	// maxFormulaCount bounds the Formulas, and maxFactorCount the columns and constants that one multiplies, and so its digits.
+	maxFormulaCount, maxFactorCount = 64, 8
 )
 
 // Select reads one table through its schema. Without GroupKeys and Aggregates its result is
@@ -27,6 +31,8 @@ const (
 // rows, which lets SQL stream groups by a prefix of the key. Without matching rows there is no group.
 type Select struct {
 	Schema *schema.Schema
+	// Formulas are further columns, whose indexes follow those of Schema.Columns.
+	Formulas []Formula
 	// Filter selects the rows for which it is true. The key ranges and the skip scan are derived
 	// from those of its top-level conjuncts that compare a key part with constants. Nil selects all rows.
 	Filter *Predicate
@@ -40,6 +46,10 @@ type Select struct {
 	// PrefixLimit, unless 0, bounds the rows that agree in the first PrefixPartCount key parts.
 	// With IsReverse and 1, the result is the last matching row of each prefix.
 	PrefixLimit, PrefixPartCount int
+	// SortKeys permit the servers to omit a row that TopRowCount results precede or equal in that order.
+	// The others still come in key order. They exclude the two limits.
+	SortKeys    []SortKey
+	TopRowCount int
 
 	GroupKeys  []Operand
 	Aggregates []Aggregate
@@ -47,6 +57,48 @@ type Select struct {
 	// ChargeMemory, if set, counts the pages that the client holds, from any goroutine. A negative byteCount
 	// releases them. While it returns false, the client requests only small pages that the caller needs next.
 	ChargeMemory func(byteCount int) (hasRoom bool)
+}
+
+// SortKey is a term of SQL's ORDER BY.
+type SortKey struct {
+	Column                      int
+	IsDescending, AreNullsFirst bool
+}
+
+// Formula is a numeric column that is computed as in PostgreSQL. It is NULL if an operand is.
+type Formula struct {
+	Operator FormulaOperator
+	// Left and Right are the indexes of numeric or bigint columns outside the key, or of earlier formulas.
+	Left, Right int
+	// Constant is a numeric or NULL.
+	Constant schema.Value
+	// Scale, from 0 to 18, and Mode are those of FormulaRound, which has only Left.
+	Scale int
+	Mode  schema.RoundingMode
+}
+
+// FormulaOperator is the kind of a Formula. The values are part of the wire format.
+type FormulaOperator uint8
+
+// The operators of formulas.
+const (
+	FormulaConstant FormulaOperator = iota
+	FormulaRound
+	FormulaAdd
+	FormulaSubtract
+	FormulaMultiply
+)
+
+func (f *Formula) listOperands() []int { return []int{f.Left, f.Right}[:min(f.Operator, FormulaAdd)] }
+
+var formulaColumn = schema.Column{Name: "a formula", Type: schema.TypeNumeric, KeyIndex: -1}
+
+// getColumn also takes the index of a formula.
+func (s *Select) getColumn(index int) *schema.Column {
+	if index < len(s.Schema.Columns) {
+		return &s.Schema.Columns[index]
+	}
+	return &formulaColumn
 }
 
 // Operand is a column, or a function of a timestamp column. It is NULL if the column is.

@@ -132,10 +132,8 @@ func (r *Reducer) reduceGatheredRows() {
 	if r.variable >= 0 {
 		r.values[r.variable] = newKeyValue(r.columns[r.variable].Type, r.runs[0].first)
 	}
-	if count >= minBatchRowCount {
+	if count >= minBatchRowCount && r.computeMasks() {
 		r.work += batchWork + count*r.termCount/vectorTermsPerWork
-		r.selected = nil
-		r.computeMasks()
 		r.addRows(0, count)
 		return
 	}

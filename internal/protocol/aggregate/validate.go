@@ -20,7 +20,7 @@ var (
 
 // validator keeps the first error.
 type validator struct {
-	schema    *schema.Schema
+	*Select
 	termCount int
 	err       error
 }
@@ -34,8 +34,14 @@ func (v *validator) require(isValid bool, message string) bool {
 
 // Validate checks the types and the limits. Its errors are row.ErrInvalid.
 func (s *Select) Validate() error {
-	v := validator{schema: s.Schema, termCount: len(s.Columns) + len(s.GroupKeys) + len(s.Aggregates)}
+	v := validator{Select: s, termCount: len(s.Columns) + len(s.GroupKeys) + len(s.Aggregates)}
 	if v.require(s.Schema != nil, "the table has no schema; set one with `regiondb table schema`") {
+		v.err = ValidateFormulas(s.Schema, s.Formulas)
+		v.require(len(s.SortKeys) == 0 || len(s.SortKeys) <= MaxSortKeyCount && s.TopRowCount > 0 && s.Limit == 0 && s.PrefixLimit == 0 && !s.hasGroups(),
+			"there are too many sort keys, or they have no TopRowCount, another limit or groups")
+		for _, key := range s.SortKeys {
+			v.checkOperand(&Operand{Column: key.Column})
+		}
 		v.require(s.Limit >= 0 && s.PrefixLimit >= 0, "a limit is negative")
 		v.require(s.PrefixLimit == 0 || s.PrefixPartCount >= 0 && s.PrefixPartCount <= len(s.Schema.KeyParts), "PrefixPartCount is not a number of key parts")
 		v.require(!s.hasGroups() || len(s.Columns)+s.Limit+s.PrefixLimit == 0 && !s.IsReverse, "groups can have no columns, order or limit")
@@ -60,6 +66,28 @@ func (s *Select) Validate() error {
 	return markInvalid(v.err)
 }
 
+// ValidateFormulas checks the Formulas of a Select.
+func ValidateFormulas(table *schema.Schema, formulas []Formula) error {
+	var v validator
+	var factorCounts [maxFormulaCount]int
+	for index := 0; v.require(len(formulas) <= maxFormulaCount, "there are too many formulas") && index < len(formulas); index++ {
+		f := &formulas[index]
+		v.require(f.Operator <= FormulaMultiply && f.Mode <= schema.RoundCeiling && f.Scale >= 0 && f.Scale <= maxFormulaScale &&
+			(f.Constant.IsNull() || f.Constant.Type == schema.TypeNumeric), "a formula's operator, rounding or constant is invalid")
+		factorCounts[index] = convertFlag(f.Operator == FormulaConstant)
+		for _, column := range f.listOperands() {
+			factorCount, formulaIndex := 1, column-len(table.Columns)
+			if v.require(column >= 0 && formulaIndex < index && (formulaIndex >= 0 || table.Columns[column].KeyIndex < 0 && isExact(table.Columns[column].Type)),
+				"an operand of a formula is neither a numeric or bigint outside the key, nor an earlier formula") && formulaIndex >= 0 {
+				factorCount = factorCounts[formulaIndex]
+			}
+			factorCounts[index] = max(factorCounts[index], factorCount+factorCounts[index]*convertFlag(f.Operator == FormulaMultiply))
+		}
+		v.require(factorCounts[index] <= maxFactorCount, "a formula has too many factors")
+	}
+	return v.err
+}
+
 func markInvalid(err error) error {
 	if err == nil || errors.Is(err, row.ErrInvalid) {
 		return err
@@ -75,10 +103,10 @@ func isExact(valueType schema.Type) bool {
 
 // checkOperand returns the type of the result.
 func (v *validator) checkOperand(o *Operand) schema.Type {
-	if !v.require(o.Column >= 0 && o.Column < len(v.schema.Columns), "a column's index is outside the schema") {
+	if !v.require(o.Column >= 0 && o.Column < len(v.Schema.Columns)+len(v.Formulas), "a column's index is outside the schema") {
 		return schema.TypeNull
 	}
-	columnType := v.schema.Columns[o.Column].Type
+	columnType := v.getColumn(o.Column).Type
 	if o.isColumn() || !v.require(columnType == schema.TypeTimestamp && o.Function <= TimeExtract, "a time function is unknown, or its column is not a timestamp") {
 		return columnType
 	}

@@ -135,6 +135,58 @@ func AddNumerics(a, b Value) Value {
 	return NewLargeNumeric(sum.Add(sum, b.GetLargeCoefficient(scale)), scale)
 }
 
+// MultiplyNumerics returns the numeric product of numerics or bigints, with the sum of their scales.
+func MultiplyNumerics(a, b Value) Value {
+	scale := int(a.scale + b.scale)
+	if high, low := bits.Mul64(uint64(max(a.small, -a.small)), uint64(max(b.small, -b.small))); high == 0 && low <= math.MaxInt64 && !a.isLarge() && !b.isLarge() {
+		return NewNumeric(a.small*b.small, scale)
+	}
+	product := a.GetLargeCoefficient(int(a.scale))
+	return NewLargeNumeric(product.Mul(product, b.GetLargeCoefficient(int(b.scale))), scale)
+}
+
+// RoundingMode says where a value between two representable ones goes. The values are part of the wire format.
+type RoundingMode uint8
+
+// The rounding modes.
+const (
+	RoundHalfAway RoundingMode = iota
+	RoundTowardZero
+	RoundFloor
+	RoundCeiling
+)
+
+// getCorrection returns what is added to a truncated quotient, given the sign of the lost fraction.
+func (m RoundingMode) getCorrection(sign int, isAtLeastHalf bool) int64 {
+	if m == RoundHalfAway && isAtLeastHalf || m == RoundFloor && sign < 0 || m == RoundCeiling && sign > 0 {
+		return int64(sign)
+	}
+	return 0
+}
+
+// GetOffsets returns what is added to a positive and to a negative dividend, so that a truncating division by the positive divisor rounds.
+func (m RoundingMode) GetOffsets(divisor int64) (positive, negative int64) {
+	if m == RoundHalfAway {
+		return divisor / 2, -(divisor / 2)
+	}
+	return m.getCorrection(1, false) * (divisor - 1), m.getCorrection(-1, false) * (divisor - 1)
+}
+
+// DivideNumerics returns a quotient with scale digits after the point. b must not be zero.
+func DivideNumerics(a, b Value, scale int, mode RoundingMode) Value {
+	commonScale := int(max(a.scale, b.scale))
+	dividend, dividendFits := a.GetCoefficient(commonScale + scale)
+	if divisor, fits := b.GetCoefficient(commonScale); fits && dividendFits && divisor > 0 {
+		remainder := dividend % divisor
+		magnitude := max(remainder, -remainder)
+		return NewNumeric(dividend/divisor+mode.getCorrection(cmp.Compare(remainder, 0), magnitude >= divisor-magnitude), scale)
+	}
+	quotient, divisor := a.GetLargeCoefficient(commonScale+scale), b.GetLargeCoefficient(commonScale)
+	_, remainder := quotient.QuoRem(quotient, divisor, new(big.Int))
+	correction := mode.getCorrection(remainder.Sign()*divisor.Sign(), remainder.Lsh(remainder, 1).CmpAbs(divisor) >= 0)
+	return NewLargeNumeric(quotient.Add(quotient, big.NewInt(correction)), scale)
+}
+
 func compareNumerics(a, b Value) int {
 	if !a.isLarge() && !b.isLarge() && a.scale == b.scale {
 		return cmp.Compare(a.small, b.small)

@@ -5,6 +5,7 @@ import (
 	"math/big"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 func init() {
@@ -63,12 +64,12 @@ func subtractNumerics(a, b value.Value) value.Value {
 }
 
 func divideNumerics(a, b value.Value) value.Value {
-	return value.DivideNumerics(a, b, value.ChooseQuotientScale(a, b), value.RoundHalfAway)
+	return value.DivideNumerics(a, b, value.ChooseQuotientScale(a, b), schema.RoundHalfAway)
 }
 
 func defineNumericArithmetic() {
 	numeric, zero := value.Numeric, value.NewNumeric(0, 0)
-	divideWhole := func(a, b value.Value) value.Value { return value.DivideNumerics(a, b, 0, value.RoundTowardZero) }
+	divideWhole := func(a, b value.Value) value.Value { return value.DivideNumerics(a, b, 0, schema.RoundTowardZero) }
 	for names, compute := range map[string]func(a, b value.Value) value.Value{
 		"+": value.AddNumerics, "-": subtractNumerics, "*": value.MultiplyNumerics, "/": divideNumerics, "div": divideWhole,
 		"% mod": func(a, b value.Value) value.Value {
@@ -77,11 +78,11 @@ func defineNumericArithmetic() {
 	} {
 		Define(names, numeric, func(_ *value.Context, a []value.Value) value.Value { return compute(a[0], a[1]) }, numeric, numeric)
 	}
-	for names, mode := range map[string]value.RoundingMode{
-		"round": value.RoundHalfAway, "trunc": value.RoundTowardZero, "floor": value.RoundFloor, "ceil ceiling": value.RoundCeiling,
+	for names, mode := range map[string]schema.RoundingMode{
+		"round": schema.RoundHalfAway, "trunc": schema.RoundTowardZero, "floor": schema.RoundFloor, "ceil ceiling": schema.RoundCeiling,
 	} {
 		Define(names, numeric, func(_ *value.Context, a []value.Value) value.Value { return value.RoundNumeric(a[0], 0, mode) }, numeric)
-		if mode == value.RoundHalfAway || mode == value.RoundTowardZero {
+		if mode == schema.RoundHalfAway || mode == schema.RoundTowardZero {
 			Define(names, numeric, func(_ *value.Context, a []value.Value) value.Value {
 				return value.RoundNumeric(a[0], a[1].GetInteger(), mode)
 			}, numeric, value.Int4)

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // CastName is the Name of every cast.
@@ -75,8 +76,8 @@ func FindModifier(to *value.Type, modifiers []int64) *Function {
 	switch {
 	case to == value.Numeric && len(modifiers) == 2 && modifiers[0] >= 1 && modifiers[0] <= 1000 && modifiers[1] >= 0 && modifiers[1] <= modifiers[0]:
 		modifier.Call = func(_ *value.Context, a []value.Value) value.Value {
-			rounded := value.RoundNumeric(a[0], a[2].GetInteger(), value.RoundHalfAway)
-			if !value.IsZeroNumeric(value.RoundNumeric(rounded, a[2].GetInteger()-a[1].GetInteger(), value.RoundTowardZero)) {
+			rounded := value.RoundNumeric(a[0], a[2].GetInteger(), schema.RoundHalfAway)
+			if !value.IsZeroNumeric(value.RoundNumeric(rounded, a[2].GetInteger()-a[1].GetInteger(), schema.RoundTowardZero)) {
 				panic(value.Errorf(value.NumericValueOutOfRange, "numeric field overflow for precision %d and scale %d", a[1].GetInteger(), a[2].GetInteger()))
 			}
 			return rounded

@@ -1,7 +1,6 @@
 package value
 
 import (
-	"cmp"
 	"math/big"
 	"strings"
 
@@ -17,10 +16,15 @@ func NewNumeric(coefficient int64, scale int) Value {
 }
 
 func newLargeNumeric(coefficient *big.Int, scale int) Value {
-	if scale > schema.MaxNumericDigits || coefficient.BitLen() > 3*schema.MaxNumericDigits {
+	return checkNumeric(schema.NewLargeNumeric(coefficient, scale))
+}
+
+// checkNumeric converts a result, whose text is the bytes of a large coefficient.
+func checkNumeric(result schema.Value) Value {
+	if result.GetScale() > schema.MaxNumericDigits || 8*len(result.GetText()) > 3*schema.MaxNumericDigits {
 		panic(Errorf(NumericValueOutOfRange, "value overflows numeric format, which has at most 1800 digits"))
 	}
-	return ConvertFromStored(schema.NewLargeNumeric(coefficient, scale))
+	return ConvertFromStored(result)
 }
 
 func (v Value) getLargeCoefficient() *big.Int {
@@ -65,49 +69,19 @@ func MultiplyNumerics(a, b Value) Value {
 	if a.object == nil && b.object == nil && left == int64(int32(left)) && right == int64(int32(right)) && scale <= maxScale {
 		return NewNumeric(left*right, scale)
 	}
-	product := a.getLargeCoefficient()
-	return newLargeNumeric(product.Mul(product, b.getLargeCoefficient()), scale)
+	return checkNumeric(schema.MultiplyNumerics(a.getScalar(), b.getScalar()))
 }
 
-// RoundingMode says where a value between two representable ones goes.
-type RoundingMode uint8
-
-// The rounding modes.
-const (
-	RoundHalfAway RoundingMode = iota
-	RoundTowardZero
-	RoundFloor
-	RoundCeiling
-)
-
 // DivideNumerics returns a quotient with scale digits after the point.
-func DivideNumerics(a, b Value, scale int, mode RoundingMode) Value {
+func DivideNumerics(a, b Value, scale int, mode schema.RoundingMode) Value {
 	if IsZeroNumeric(b) {
 		panic(NewDivisionError())
 	}
-	commonScale := max(int(a.scale), int(b.scale))
-	dividend, dividendFits := a.getScalar().GetCoefficient(commonScale + scale)
-	if divisor, fits := b.getScalar().GetCoefficient(commonScale); fits && dividendFits && divisor > 0 {
-		remainder := dividend % divisor
-		magnitude := max(remainder, -remainder)
-		return NewNumeric(dividend/divisor+mode.getCorrection(cmp.Compare(remainder, 0), magnitude >= divisor-magnitude), scale)
-	}
-	quotient, divisor := a.getScalar().GetLargeCoefficient(commonScale+scale), b.getScalar().GetLargeCoefficient(commonScale)
-	_, remainder := quotient.QuoRem(quotient, divisor, new(big.Int))
-	correction := mode.getCorrection(remainder.Sign()*divisor.Sign(), remainder.Lsh(remainder, 1).CmpAbs(divisor) >= 0)
-	return newLargeNumeric(quotient.Add(quotient, big.NewInt(correction)), scale)
-}
-
-// getCorrection returns what is added to a truncated quotient, given the sign of the lost fraction.
-func (m RoundingMode) getCorrection(sign int, isAtLeastHalf bool) int64 {
-	if m == RoundHalfAway && isAtLeastHalf || m == RoundFloor && sign < 0 || m == RoundCeiling && sign > 0 {
-		return int64(sign)
-	}
-	return 0
+	return checkNumeric(schema.DivideNumerics(a.getScalar(), b.getScalar(), scale, mode))
 }
 
 // RoundNumeric rounds to scale digits after the point, or, if scale is negative, before it.
-func RoundNumeric(v Value, scale int64, mode RoundingMode) Value {
+func RoundNumeric(v Value, scale int64, mode schema.RoundingMode) Value {
 	if max(scale, -scale) > maxScale {
 		panic(Unsupportedf("rounding to %d digits, or to more than %d,", scale, maxScale))
 	}
@@ -121,7 +95,7 @@ func RoundNumeric(v Value, scale int64, mode RoundingMode) Value {
 // RoundToInteger returns the nearest integer, if that fits.
 func RoundToInteger(v Value) (integer int64, fits bool) {
 	if int(v.scale) > 0 {
-		v = RoundNumeric(v, 0, RoundHalfAway)
+		v = RoundNumeric(v, 0, schema.RoundHalfAway)
 	}
 	return v.getScalar().GetCoefficient(0)
 }
@@ -161,5 +135,5 @@ func ComputeSquareRoot(v Value, scale int) Value {
 	}
 	rootScale := max(scale+1, int(v.scale))
 	root := v.getScalar().GetLargeCoefficient(2 * rootScale)
-	return RoundNumeric(newLargeNumeric(root.Sqrt(root), rootScale), int64(scale), RoundHalfAway)
+	return RoundNumeric(newLargeNumeric(root.Sqrt(root), rootScale), int64(scale), schema.RoundHalfAway)
 }
