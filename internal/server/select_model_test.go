@@ -49,6 +49,8 @@ type selectModel struct {
 	sortedKeys []string
 	times      []time.Time
 	berlin     *time.Location
+	// formulas are those of the last query.
+	formulas []aggregate.Formula
 }
 
 func drawOne[Element any](m *selectModel, elements ...Element) Element {
@@ -138,6 +140,56 @@ func (m *selectModel) writeRow(parts []schema.Value, isIrregular bool) *client.M
 	return mutation
 }
 
+func (m *selectModel) drawColumn() int { return m.IntN(modelColumnCount + len(m.formulas)) }
+
+func (m *selectModel) drawFormulas() {
+	m.formulas = nil
+	for operands, count := []int{kwhColumn, kwhColumn, pulsesColumn}, drawOne(m, 0, 0, 1, 3); len(m.formulas) < count; {
+		formula := aggregate.Formula{Operator: aggregate.FormulaOperator(m.IntN(5)), Left: drawOne(m, operands...), Right: drawOne(m, operands...), Scale: drawOne(m, 0, 1, 2, 5, 18), Mode: schema.RoundingMode(m.IntN(4))}
+		if formula.Operator == aggregate.FormulaConstant {
+			formula.Constant = drawOne(m, schema.Value{}, schema.NewNumeric(-25, 1), schema.NewNumeric(400, 2), schema.NewNumeric(1<<55, 0), schema.NewNumeric(3, 17))
+		}
+		operands = append(operands, modelColumnCount+len(m.formulas), modelColumnCount+len(m.formulas))
+		m.formulas = append(m.formulas, formula)
+	}
+}
+
+// getRow returns the values of key, and then those of the formulas.
+func (m *selectModel) getRow(key string) []schema.Value {
+	values := slices.Clip(m.rows[key])
+	for _, formula := range m.formulas {
+		result, left, right := formula.Constant, values[formula.Left], values[formula.Right]
+		if formula.Operator == aggregate.FormulaRound {
+			right = left
+		}
+		if formula.Operator != aggregate.FormulaConstant && !left.IsNull() && !right.IsNull() {
+			result = evaluateFormula(formula, left, right)
+		}
+		values = append(values, result)
+	}
+	return values
+}
+
+func evaluateFormula(formula aggregate.Formula, left, right schema.Value) schema.Value {
+	scale := max(left.GetScale(), right.GetScale())
+	a, b := left.GetLargeCoefficient(scale), right.GetLargeCoefficient(scale)
+	switch formula.Operator {
+	case aggregate.FormulaAdd:
+		return schema.NewLargeNumeric(a.Add(a, b), scale)
+	case aggregate.FormulaSubtract:
+		return schema.NewLargeNumeric(a.Sub(a, b), scale)
+	case aggregate.FormulaMultiply:
+		return schema.NewLargeNumeric(a.Mul(left.GetLargeCoefficient(left.GetScale()), right.GetLargeCoefficient(right.GetScale())), left.GetScale()+right.GetScale())
+	}
+	divisor := schema.NewBigint(1).GetLargeCoefficient(scale)
+	floor, remainder := new(big.Int).DivMod(left.GetLargeCoefficient(scale+formula.Scale), divisor, new(big.Int))
+	halfOrder := new(big.Int).Lsh(remainder, 1).Cmp(divisor)
+	if remainder.Sign() > 0 && []bool{halfOrder > 0 || halfOrder == 0 && a.Sign() > 0, a.Sign() < 0, false, true}[formula.Mode] {
+		floor.Add(floor, big.NewInt(1))
+	}
+	return schema.NewLargeNumeric(floor, formula.Scale)
+}
+
 func (m *selectModel) drawOperand() aggregate.Operand {
 	operand := aggregate.Operand{Column: timeColumn, TimeZone: "Europe/Berlin"}
 	switch m.IntN(8) {
@@ -148,7 +200,7 @@ func (m *selectModel) drawOperand() aggregate.Operand {
 	case 2:
 		operand.Function, operand.Stride, operand.Origin = aggregate.TimeBin, drawOne[int64](m, 1800e6, 7777e6), drawOne[int64](m, 0, 2e15+1)
 	default:
-		return aggregate.Operand{Column: m.IntN(modelColumnCount)}
+		return aggregate.Operand{Column: m.drawColumn()}
 	}
 	return operand
 }
@@ -184,7 +236,7 @@ func (m *selectModel) evaluateOperand(operand aggregate.Operand, values []schema
 
 // drawConstant returns the operand of some row, or a value near it that no row may have.
 func (m *selectModel) drawConstant(operand aggregate.Operand) schema.Value {
-	value := m.evaluateOperand(operand, m.rows[drawOne(m, m.sortedKeys...)])
+	value := m.evaluateOperand(operand, m.getRow(drawOne(m, m.sortedKeys...)))
 	switch choice := m.IntN(30); {
 	case choice == 0:
 		return schema.Value{}
@@ -252,16 +304,25 @@ func (m *selectModel) evaluatePredicate(predicate *aggregate.Predicate, values [
 }
 
 func (m *selectModel) drawSelect() *aggregate.Select {
-	query := &aggregate.Select{Schema: m.schema, Filter: &aggregate.Predicate{}}
+	m.drawFormulas()
+	query := &aggregate.Select{Schema: m.schema, Formulas: m.formulas, Filter: &aggregate.Predicate{}}
 	for range m.IntN(4) {
 		query.Filter.Children = append(query.Filter.Children, m.drawComparison(aggregate.Operand{Column: drawOne(m, siteColumn, meterColumn, timeColumn, timeColumn)}))
 	}
 	if m.IntN(3) == 0 {
 		query.Filter.Children = append(query.Filter.Children, m.drawPredicate(2))
 	}
+	if m.IntN(6) == 0 {
+		for range 1 + m.IntN(2) {
+			query.SortKeys = append(query.SortKeys, aggregate.SortKey{Column: m.drawColumn(), IsDescending: m.IntN(2) == 0, AreNullsFirst: m.IntN(2) == 0})
+			query.Columns = append(query.Columns, query.SortKeys[len(query.Columns)].Column)
+		}
+		query.Columns, query.TopRowCount = append(query.Columns, meterColumn, timeColumn, m.drawColumn()), drawOne(m, 1, 3, 40)
+		return query
+	}
 	if m.IntN(3) == 0 {
 		for range m.IntN(4) {
-			query.Columns = append(query.Columns, m.IntN(modelColumnCount))
+			query.Columns = append(query.Columns, m.drawColumn())
 		}
 		query.IsReverse, query.Limit, query.PrefixLimit, query.PrefixPartCount = m.IntN(2) == 0, drawOne(m, 0, 0, 1, 7, 500), drawOne(m, 0, 0, 1, 200), m.IntN(4)
 		return query
@@ -270,8 +331,8 @@ func (m *selectModel) drawSelect() *aggregate.Select {
 		query.GroupKeys = append(query.GroupKeys, m.drawOperand())
 	}
 	for range 1 + m.IntN(3) {
-		added := aggregate.Aggregate{Function: aggregate.Function(m.IntN(5)), Column: m.IntN(modelColumnCount)}
-		if added.Function == aggregate.FunctionSum {
+		added := aggregate.Aggregate{Function: aggregate.Function(m.IntN(5)), Column: m.drawColumn()}
+		if added.Function == aggregate.FunctionSum && added.Column < modelColumnCount {
 			added.Column = drawOne(m, meterColumn, kwhColumn, kwhColumn, voltsColumn, pulsesColumn)
 		}
 		if m.IntN(2) == 0 {
@@ -289,7 +350,7 @@ func (m *selectModel) evaluateSelect(query *aggregate.Select) (results [][]schem
 		slices.Reverse(keys)
 	}
 	for _, key := range keys {
-		values := m.rows[key]
+		values := m.getRow(key)
 		if m.evaluatePredicate(query.Filter, values) != isTrue || query.Limit > 0 && len(results) == query.Limit {
 			continue
 		}
@@ -329,8 +390,27 @@ func (m *selectModel) evaluateSelect(query *aggregate.Select) (results [][]schem
 	return results
 }
 
+// keepTopRows takes results that start with the sort keys.
+func keepTopRows(query *aggregate.Select, results [][]schema.Value) [][]schema.Value {
+	slices.SortStableFunc(results, func(a, b []schema.Value) (order int) {
+		for index, key := range slices.Backward(query.SortKeys) {
+			signs := map[bool]int{false: 1, true: -1}
+			if left, right := a[index], b[index]; left.IsNull() != right.IsNull() {
+				order = signs[left.IsNull() == key.AreNullsFirst]
+			} else if !left.IsNull() {
+				order = cmp.Or(signs[key.IsDescending]*schema.Compare(left, right), order)
+			}
+		}
+		return order
+	})
+	return results[:min(len(results), query.TopRowCount)]
+}
+
 // formatResults combines partial groups. The doubles are multiples of a half, so their sums are exact.
 func formatResults(query *aggregate.Select, results [][]schema.Value) (lines []string) {
+	if query.SortKeys != nil {
+		results = keepTopRows(query, results)
+	}
 	groups := map[string]int{}
 	var combined [][]schema.Value
 	for _, result := range results {

@@ -23,6 +23,9 @@ type accumulator struct {
 	followsMinimum bool
 	// mask has the rows of the batch that count.
 	mask, maskBuffer []uint8
+	// window has the batch if isInWindow is set.
+	window     windowSums
+	isInWindow bool
 }
 
 func (a *accumulator) addGroup() {
@@ -137,14 +140,7 @@ func sumNumbers(numbers []int64, mask []uint8, rows span) (sum, magnitude int64,
 	numbers = numbers[rows.start:rows.end]
 	if mask == nil {
 		// Without negative numbers the union of their bits will do, and costs less.
-		for rest := numbers; len(rest) > 0; {
-			if len(rest) >= 4 {
-				sum, magnitude, rest = sum+(rest[0]+rest[1]+(rest[2]+rest[3])), magnitude|(rest[0]|rest[1]|(rest[2]|rest[3])), rest[4:]
-			} else {
-				sum, magnitude, rest = sum+rest[0], magnitude|rest[0], rest[1:]
-			}
-		}
-		if magnitude < 0 {
+		if sum, magnitude = columnar.SumNumbers(numbers); magnitude < 0 {
 			lowest, highest := columnar.FindExtremes(numbers)
 			magnitude = max(^lowest, highest)
 		}

@@ -44,6 +44,8 @@ type batchState struct {
 
 	variableState
 	cellKeys []*cellInput
+	// numberGroups remembers the groups of some numbers of the only cell key, by their low byte.
+	numberGroups *[256]numberGroup
 	// generation increases when constantKeys, which are the group keys that a batch shares, change.
 	generation      int32
 	constantKeys    []schema.Value
@@ -272,6 +274,14 @@ func (r *Reducer) addRows(start, end int) {
 		return
 	}
 	r.ValidRowCount += end - start
+	mayUseWindow, needsSpans := len(r.variableKeys) > 0 && len(r.cellKeys) == 0 && r.isInWindow && end-start == r.batchRowCount, len(r.accumulators) == 0
+	for _, a := range r.accumulators {
+		a.isInWindow = mayUseWindow && r.addToWindow(a)
+		needsSpans = needsSpans || !a.isInWindow
+	}
+	if !needsSpans {
+		return
+	}
 	r.spans = resizeSlice(r.spans, end-start)
 	spanCount := 0
 	if len(r.variableKeys) > 0 && len(r.cellKeys) == 0 && r.findRowSpans(start, end) {
@@ -303,7 +313,9 @@ func (r *Reducer) addRows(start, end int) {
 		rows.start, rows.end, start = int32(start), int32(spanEnd), spanEnd
 	}
 	for _, a := range r.accumulators {
-		r.addSpans(a, r.spans[:spanCount])
+		if !a.isInWindow {
+			r.addSpans(a, r.spans[:spanCount])
+		}
 	}
 }
 
@@ -339,6 +351,32 @@ func findChange[Element int32 | int64](elements []Element, start int) int {
 
 // findCellSpan returns the group of the row at start, and the first row up to end that has other cells in its group keys.
 func (r *Reducer) findCellSpan(start, end int) (spanEnd int, group int32) {
+	cell := r.cellKeys[0]
+	if len(r.cellKeys) > 1 || len(r.variableKeys) > 0 || cell.stored == nil || cell.codes != nil || cell.formula != nil && cell.hasVaryingScale() {
+		return r.evaluateCellSpan(start, end)
+	}
+	if r.numberGroups == nil {
+		r.numberGroups = new([256]numberGroup)
+	}
+	number := cell.numbers[start]
+	known := &r.numberGroups[uint8(number)]
+	if known.number != number || known.generation != r.generation || known.format != cell.stored.Format {
+		_, group = r.evaluateCellSpan(start, start+1)
+		*known = numberGroup{bucket{group, r.generation}, number, cell.stored.Format}
+	}
+	if r.work += intervalWork; start+1 < end && cell.numbers[start+1] == number {
+		return findChange(cell.numbers[:end], start), known.group
+	}
+	return start + 1, known.group
+}
+
+type numberGroup struct {
+	bucket
+	number int64
+	format columnar.Format
+}
+
+func (r *Reducer) evaluateCellSpan(start, end int) (spanEnd int, group int32) {
 	r.loadVariable(start)
 	for _, cell := range r.cellKeys {
 		if cell.formula != nil {

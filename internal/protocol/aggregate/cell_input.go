@@ -75,8 +75,10 @@ type cellInput struct {
 	// correctionCount is that of the vectors when the buffers were decoded.
 	correctionCount     int
 	presentBuffer, text []byte
-	dictionary          numberDictionary
-	exceptionalCodes    codeCache
+	// dictionary is blockValues, or for gathered rows shortValues.
+	dictionary               *numberDictionary
+	blockValues, shortValues numberDictionary
+	exceptionalCodes         codeCache
 }
 
 func (c *cellInput) enterBlock(vectors *columnar.Vectors, blockNumber int) {
@@ -89,6 +91,7 @@ func (c *cellInput) enterBlock(vectors *columnar.Vectors, blockNumber int) {
 	}
 	c.hasNumbers = c.stored != nil && c.readsNumbers(c.stored.Format)
 	if c.usesDictionary = c.stored != nil && c.stored.Kind != columnar.KindBytes && !c.hasNumbers && !c.needsNumbers; c.usesDictionary {
+		c.dictionary = &c.blockValues
 		c.dictionary.enterBlock(c.stored.Format)
 	}
 }

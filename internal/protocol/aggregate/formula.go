@@ -27,11 +27,9 @@ func (r *Reducer) compileFormula(cell *cellInput) {
 	r.formulas, r.termCount = append(r.formulas, cell), r.termCount+1
 }
 
-// computeValue takes the values of the first and the last operand.
+// computeValue takes the values of the first and the last operand, so it is not for a constant.
 func (f *Formula) computeValue(left, right schema.Value) schema.Value {
 	switch {
-	case f.Operator == FormulaConstant:
-		return f.Constant
 	case left.IsNull() || right.IsNull():
 		return schema.Value{}
 	case f.Operator == FormulaAdd:
@@ -112,13 +110,13 @@ func (f *formula) computeNumbers(numbers []int64) (scale, minScale int, fits boo
 	}
 	first, last := f.operands[0], f.operands[len(f.operands)-1]
 	left, right, leftScale, rightScale := first.numbers[:len(numbers)], last.numbers[:len(numbers)], int(first.stored.Scale), int(last.stored.Scale)
-	switch {
-	case f.Operator == FormulaMultiply:
+	switch f.Operator {
+	case FormulaMultiply:
 		f.bitCount, scale, minScale = first.countBits()+last.countBits(), leftScale+rightScale, int(first.stored.MinScale+last.stored.MinScale)
 		for index := range numbers {
 			numbers[index] = left[index] * right[index]
 		}
-	case f.Operator == FormulaRound:
+	case FormulaRound:
 		scale, minScale = f.Scale, f.Scale
 		factor, divisor := schema.GetPowerOfTen(max(scale-leftScale, 0)), schema.GetPowerOfTen(max(leftScale-scale, 0))
 		f.bitCount = max(first.countBits()+bits.Len64(uint64(factor)), bits.Len64(uint64(divisor))) + 1

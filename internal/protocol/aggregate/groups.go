@@ -87,6 +87,9 @@ func (r *Reducer) FinishPage(buffer []byte) ([]byte, error) {
 		r.ValidRowCount = 0
 		return buffer, errResultTooLarge
 	}
+	for _, a := range r.accumulators {
+		a.flushWindow()
+	}
 	for index := range r.groupCount {
 		if r.Query != nil {
 			r.identity = appendGroupPrefix(r.identity[:0], r.getGroupKeys(index))

@@ -87,7 +87,12 @@ func FuzzPlan(f *testing.F) {
 		{Operator: OperatorNot, Children: []Predicate{newComparison(2, OperatorGreater, schema.NewNumeric(5, 2))}}, newComparison(4, OperatorEqual, schema.NewDouble(230)),
 	}}
 	skip := SkipScan{PartCount: 1, Rest: row.Range{Start: []byte("1792860000"), End: []byte("1792930000")}}
+	formulas := []Formula{{Constant: schema.NewNumeric(-25, 1)}, {Operator: FormulaMultiply, Left: 2, Right: 5}, {Operator: FormulaSubtract, Left: 6, Right: 2}, {Operator: FormulaRound, Left: 7, Scale: 1}}
 	for _, plan := range []Plan{
+		{Select: Select{Formulas: formulas, GroupKeys: []Operand{{Column: 8}}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 6}, {Function: FunctionMin, Column: 7}}}},
+		{Select: Select{Formulas: formulas, GroupKeys: []Operand{{Column: 1}}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 7, Filter: filter}, {Function: FunctionCount, Column: 8}}}},
+		{Select: Select{Formulas: formulas, SortKeys: []SortKey{{Column: 7}, {Column: 1, IsDescending: true}}, TopRowCount: 3, Columns: []int{0, 1, 3, 8}}},
+		{Select: Select{Filter: filter, SortKeys: []SortKey{{Column: 3, IsDescending: true, AreNullsFirst: true}}, TopRowCount: 2, Columns: []int{0, 1}}, Skip: skip},
 		{Select: Select{Filter: filter, Columns: []int{0, 1, 2, 3}, Limit: 50, PrefixLimit: 9, PrefixPartCount: 1}, Skip: skip},
 		{Select: Select{GroupKeys: []Operand{{Column: 3}, hour}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 2, Filter: filter}, {Function: FunctionMax, Column: 1}}}},
 		{Select: Select{Filter: filter, GroupKeys: []Operand{{Column: 1, Function: TimeBin, Stride: 7e9, IsLocal: true, TimeZone: "Europe/Berlin"}}, Aggregates: []Aggregate{{Function: FunctionMin, Column: 4}}}},
@@ -125,9 +130,7 @@ func FuzzPlan(f *testing.F) {
 		require.Equal(t, expected, actual)
 		for start := 0; start < len(rows); start += 30 {
 			mixed = byBoth.ReduceRun(mixed, &vectors, start, start+9)
-			for index := start + 9; index < start+30; index++ {
-				mixed = byBoth.ReduceRow(mixed, &rows[index])
-			}
+			mixed = reduceAsRecords(byBoth, byBoth.ReduceRow(mixed, &rows[start+9]), rows[start+10:start+30])
 		}
 		mixed, err = byBoth.FinishPage(mixed)
 		require.Equal(t, expectedErr, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
@@ -195,38 +196,51 @@ func (r *Reducer) findCell(column int) *cellInput {
 
 // ReduceRow implements row.Reducer.
 func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
-	variable, isInSeries := r.parseSeriesKey(source.Key)
-	if isInSeries && r.gatherRow(source, variable) {
-		return buffer
+	return r.ReduceRecords(buffer, source.Layout, []row.Record{{Key: source.Key, Data: source.Data}})
+}
+
+// ReduceRecords implements merge.RecordReducer.
+func (r *Reducer) ReduceRecords(buffer, layout []byte, records []row.Record) []byte {
+	if r.output = buffer; len(r.cells) > 0 && r.Query == nil && string(layout) != string(r.layout) {
+		r.locateCells(layout)
 	}
-	r.reduceGatheredRows()
-	if r.output = buffer; r.isFull || !r.admitRow(source.Key) {
-		return buffer
+	for keys := &r.keys; len(records) > 0 && !r.isFull; {
+		count := r.gatherRecords(records)
+		if count == 0 {
+			r.reduceGatheredRows()
+			if r.reduceRecord(&records[0]); keys.isLocated && !keys.isInside {
+				count = sort.Search(len(records)-1, func(index int) bool { return keys.hasPassed(records[index+1].Key, keys.boundary) })
+				r.work += count * rowWork
+			}
+			count++
+		}
+		records = records[count:]
 	}
-	if r.key = source.Key; !isInSeries {
-		if !r.readKey(source.Key) {
-			return buffer
+	return r.output
+}
+
+// reduceRecord takes the row path.
+func (r *Reducer) reduceRecord(record *row.Record) {
+	if !r.admitRow(record.Key) {
+		return
+	}
+	variable, isInSeries := r.parseSeriesKey(record.Key)
+	if r.key = record.Key; !isInSeries {
+		if !r.readKey(record.Key) {
+			return
 		}
 		r.startSeries()
 	} else if r.variable >= 0 {
 		r.values[r.variable] = newKeyValue(r.columns[r.variable].Type, variable)
 	}
-	if len(r.cells) > 0 {
-		r.findCells(source)
-	}
-	if isInSeries && r.series.maxGatheredCount > 0 {
+	if r.findCells(record.Data); isInSeries && r.series.maxGatheredCount > 0 {
 		r.adaptFormats()
 	}
 	r.reduceValues()
-	return r.output
 }
 
 // findCells makes the newest version of each of r.cells pending, or its value NULL.
-func (r *Reducer) findCells(source *row.Row) {
-	if r.Query == nil && string(source.Layout) != string(r.layout) {
-		r.locateCells(source.Layout)
-	}
-	rest := source.Data
+func (r *Reducer) findCells(rest []byte) {
 	for _, cell := range r.cells {
 		if cell.isPending = cell.skippedCount >= 0; cell.isPending {
 			cell.pending, rest = row.SkipColumns(rest, cell.skippedCount)

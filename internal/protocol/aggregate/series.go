@@ -9,7 +9,7 @@ import (
 )
 
 // Rows of memtables and row blocks arrive one by one. Those that continue a series need only the
-// end of their key decoded. If their cells are numbers, they are also gathered into a batch.
+// end of their key decoded. If their cells are numbers or short, they are also gathered into a batch.
 
 // maxGatheredRowCount bounds such a batch.
 const maxGatheredRowCount = 256
@@ -24,6 +24,8 @@ type seriesState struct {
 	// gatheredCount rows have been admitted but not reduced. The Reducer's runs and the gatheredNumbers
 	// of its cells describe them. maxGatheredCount is 0 if the plan has no use for batches.
 	gatheredCount, maxGatheredCount int
+	// gatheredCells are the Reducer's cells up to the last that is not late.
+	gatheredCells []*cellInput
 }
 
 // planGathering follows the compilation of the plan.
@@ -32,15 +34,21 @@ func (r *Reducer) planGathering() {
 	sumsDoubles := slices.ContainsFunc(r.accumulators, func(a *accumulator) bool {
 		return a.function == FunctionSum && r.columns[a.column].Type == schema.TypeDouble
 	})
-	for _, cell := range r.cells {
+	for index, cell := range r.cells {
+		if r.isLate(cell) {
+			continue
+		}
 		if cell.gathered.Format = (columnar.Format{Kind: columnar.KindDecimal, Length: 1}); cell.IsBinary {
 			cell.gathered.Format = columnar.Format{Kind: columnar.KindInteger, Length: 8}
 		}
-		if !cell.readsNumbers(cell.gathered.Format) {
-			return
+		if r.series.gatheredCells = r.cells[:index+1]; !cell.readsNumbers(cell.gathered.Format) {
+			if cell.gathered.Format = shortValueFormat; cell.needsNumbers || cell.IsBinary {
+				return
+			}
+			cell.shortValues.enterBlock(shortValueFormat)
 		}
 	}
-	if r.hasGroups() && !r.IsReverse && !sumsDoubles {
+	if (r.hasGroups() || r.filter != nil || r.bound != nil) && !r.IsReverse && !sumsDoubles {
 		r.series.maxGatheredCount = min(maxGatheredRowCount, maxBatchValueCount/r.termCount)
 	}
 }
@@ -76,44 +84,103 @@ func (r *Reducer) parseSeriesKey(key []byte) (variable int64, isInSeries bool) {
 	return int64(number) * r.shape.multiplier, isValid
 }
 
-// gatherRow adds a row of the series to the batch, and reports whether it has.
-func (r *Reducer) gatherRow(source *row.Row, variable int64) bool {
+// gatherRecords takes the leading records that continue the series, and returns their number. With groups, they stay in the batch.
+func (r *Reducer) gatherRecords(records []row.Record) (count int) {
 	s, keys := &r.series, &r.keys
-	if s.gatheredCount == s.maxGatheredCount || r.isFull || !keys.isLocated || !keys.isInside || keys.hasPassed(source.Key, keys.boundary) {
-		return false
+	if records = records[:min(len(records), s.maxGatheredCount-s.gatheredCount)]; len(records) == 0 || !keys.isLocated || !keys.isInside {
+		return 0
 	}
-	if len(r.cells) > 0 && r.Query == nil && string(source.Layout) != string(r.layout) {
-		r.locateCells(source.Layout)
+	if !r.hasGroups() && (len(records) < minBatchRowCount || r.isOverBudget()) {
+		return 0
 	}
-	rest := source.Data
-	for _, cell := range r.cells {
-		if cell.skippedCount < 0 {
-			return false
+	reachesBoundary := len(records) == 1 || keys.hasPassed(records[len(records)-1].Key, keys.boundary)
+	for ; count < len(records); count++ {
+		record := &records[count]
+		variable, isInSeries := r.parseSeriesKey(record.Key)
+		if !isInSeries || reachesBoundary && keys.hasPassed(record.Key, keys.boundary) || !r.gatherCells(record.Data) {
+			break
 		}
+		if s.gatheredCount++; s.gatheredCount == 1 {
+			r.runs = append(r.runs[:0], keyRun{first: variable})
+		}
+		switch run := &r.runs[len(r.runs)-1]; {
+		case run.first+run.step*int64(run.count) == variable:
+			run.count++
+		case run.count == 1:
+			run.step, run.count = variable-run.first, 2
+		default:
+			r.runs = append(r.runs, keyRun{first: variable, count: 1})
+		}
+	}
+	if r.hasGroups() {
+		r.ValidRowCount += count
+	} else if count > 0 {
+		return r.selectRecords(records[:count])
+	}
+	return count
+}
+
+// gatherCells sets the element of each cell's gatheredNumbers at gatheredCount, and reports whether it could.
+func (r *Reducer) gatherCells(rest []byte) bool {
+	index := r.series.gatheredCount
+	for _, cell := range r.series.gatheredCells {
 		var value []byte
-		value, rest = row.SkipColumns(rest, cell.skippedCount)
-		number, isNumber := cell.gathered.ParseValue(value)
+		if cell.skippedCount >= 0 {
+			value, rest = row.SkipColumns(rest, cell.skippedCount)
+		}
+		var number int64
+		var isNumber bool
+		switch {
+		case cell.gathered.Kind == columnar.KindBytes: // It is late.
+			continue
+		case cell.skippedCount < 0:
+		case cell.gathered.Format == shortValueFormat:
+			number, isNumber = packShortValue(value)
+			isNumber = isNumber && cell.shortValues.numbers[uint8(number)] == number
+		default:
+			number, isNumber = cell.gathered.ParseValue(value)
+		}
 		if !isNumber {
 			return false
 		}
-		if s.gatheredCount == len(cell.gatheredNumbers) {
+		if index == len(cell.gatheredNumbers) {
 			cell.gatheredNumbers = append(cell.gatheredNumbers, 0)
 		}
-		cell.gatheredNumbers[s.gatheredCount] = number
+		cell.gatheredNumbers[index] = number
 	}
-	if s.gatheredCount++; s.gatheredCount == 1 {
-		r.runs = append(r.runs[:0], keyRun{first: variable})
-	}
-	switch run := &r.runs[len(r.runs)-1]; {
-	case run.first+run.step*int64(run.count) == variable:
-		run.count++
-	case run.count == 1:
-		run.step, run.count = variable-run.first, 2
-	default:
-		r.runs = append(r.runs, keyRun{first: variable, count: 1})
-	}
-	r.ValidRowCount++
 	return true
+}
+
+// loadGatheredRows makes them the batch, and reports whether it has masks.
+func (r *Reducer) loadGatheredRows() (hasMasks bool) {
+	count := r.series.gatheredCount
+	r.series.gatheredCount, r.batchRowCount, r.variables = 0, count, r.variables[:0]
+	r.work += count*keyWork + batchWork + count*r.termCount/vectorTermsPerWork
+	r.vectors = nil // The cells leave their block.
+	for _, cell := range r.series.gatheredCells {
+		if !r.isLate(cell) {
+			isShort := cell.gathered.Format == shortValueFormat
+			cell.stored, cell.hasNumbers, cell.usesDictionary, cell.dictionary = &cell.gathered, !isShort, isShort, &cell.shortValues
+			cell.codes, cell.numbers, cell.present = nil, cell.gatheredNumbers[:count], nil
+		}
+	}
+	if r.variable >= 0 {
+		r.values[r.variable] = newKeyValue(r.columns[r.variable].Type, r.runs[0].first)
+	}
+	return count >= minBatchRowCount && r.computeMasks()
+}
+
+// selectRecords passes those of the gathered records that the masks select to the row path. It returns how many it has read.
+func (r *Reducer) selectRecords(records []row.Record) (count int) {
+	isMasked := r.loadGatheredRows() && r.selected != nil
+	for ; count < len(records) && !r.isFull && r.keys.isInside; count++ {
+		if isMasked && r.selected[count] == 0 {
+			r.ValidRowCount++
+		} else {
+			r.reduceRecord(&records[count])
+		}
+	}
+	return count
 }
 
 // reduceGatheredRows precedes any other change of the values or the groups. No such row can fail to fit.
@@ -122,18 +189,7 @@ func (r *Reducer) reduceGatheredRows() {
 	if count == 0 {
 		return
 	}
-	r.series.gatheredCount, r.ValidRowCount, r.batchRowCount, r.variables = 0, r.ValidRowCount-count, count, r.variables[:0]
-	r.work += count * keyWork
-	r.vectors = nil // The cells leave their block.
-	for _, cell := range r.cells {
-		cell.stored, cell.hasNumbers, cell.usesDictionary = &cell.gathered, true, false
-		cell.codes, cell.numbers, cell.present = nil, cell.gatheredNumbers[:count], nil
-	}
-	if r.variable >= 0 {
-		r.values[r.variable] = newKeyValue(r.columns[r.variable].Type, r.runs[0].first)
-	}
-	if count >= minBatchRowCount && r.computeMasks() {
-		r.work += batchWork + count*r.termCount/vectorTermsPerWork
+	if r.ValidRowCount -= count; r.loadGatheredRows() {
 		r.addRows(0, count)
 		return
 	}
@@ -143,10 +199,17 @@ func (r *Reducer) reduceGatheredRows() {
 	}
 }
 
-// adaptFormats lets the next rows be gathered if their decimals are spelled like the pending ones.
+// adaptFormats lets the next rows be gathered if their decimals are spelled like the pending ones, or their short values are equal.
 func (r *Reducer) adaptFormats() {
-	for _, cell := range r.cells {
-		if format, isDecimal := cell.gathered.AdaptToDecimal(cell.pending); isDecimal && cell.isPending && cell.readsNumbers(format) {
+	for _, cell := range r.series.gatheredCells {
+		if !cell.isPending || r.isLate(cell) {
+			continue
+		}
+		if cell.gathered.Format == shortValueFormat {
+			if number, isShort := packShortValue(cell.pending); isShort && cell.shortValues.isFree(number) {
+				cell.listValue(&cell.shortValues, number, cell.pending)
+			}
+		} else if format, isDecimal := cell.gathered.AdaptToDecimal(cell.pending); isDecimal && cell.readsNumbers(format) {
 			cell.gathered.Format = format
 		}
 	}

@@ -25,6 +25,17 @@ func buildRow(key, cells string) row.Row {
 	return delta.Row
 }
 
+// reduceAsRecords passes consecutive rows with one layout in one call.
+func reduceAsRecords(reducer *Reducer, buffer []byte, rows []row.Row) []byte {
+	var records []row.Record
+	for index, source := range rows {
+		if records = append(records, row.Record{Key: source.Key, Data: source.Data}); index+1 == len(rows) || !bytes.Equal(source.Layout, rows[index+1].Layout) {
+			buffer, records = reducer.ReduceRecords(buffer, source.Layout, records), nil
+		}
+	}
+	return buffer
+}
+
 func listSeriesPlans(t testing.TB) (plans []Plan) {
 	queries := []Query{
 		{}, {Encoding: EncodingDecimal, PrefixLength: 3}, {Encoding: EncodingDecimal, PrefixLength: 12}, {Encoding: EncodingDecimal, PrefixLength: 15},
@@ -39,7 +50,9 @@ func listSeriesPlans(t testing.TB) (plans []Plan) {
 			for _, keys := range [][]Operand{nil, {{Column: 0}}, {{Column: 1}}, {{Column: 0}, hour}, {{Column: 3}, hour}, {{Column: 4}}} {
 				plans = append(plans, Plan{Select: Select{Schema: readings, GroupKeys: keys, Aggregates: sum}})
 			}
-			plans = append(plans, Plan{Select: Select{Schema: readings, Columns: []int{0, 1, 2, 3, 4}}})
+			plans = append(plans, Plan{Select: Select{Schema: readings, Columns: []int{0, 1, 2, 3, 4}}},
+				Plan{Select: Select{Schema: readings, Columns: []int{1, 2}, Filter: new(newComparison(3, OperatorEqual, schema.NewText("E")))}},
+				Plan{Select: Select{Schema: readings, Columns: []int{1, 4}, SortKeys: []SortKey{{Column: 2}}, TopRowCount: 2}})
 		}
 		for _, query := range queries {
 			plans = append(plans, Plan{Select: Select{Schema: readings}, Query: &query})
@@ -84,14 +97,16 @@ func FuzzSeries(f *testing.F) {
 		for _, plan := range plans {
 			plan.IsReverse = isReverse
 			var expected, actual []byte
-			byKey, bySeries := NewReducer(&plan), NewReducer(&plan)
+			byKey, bySeries, byRecords := NewReducer(&plan), NewReducer(&plan), NewReducer(&plan)
 			for index := range rows {
 				byKey.series.maxKeyBytes = 0
 				expected, actual = byKey.ReduceRow(expected, &rows[index]), bySeries.ReduceRow(actual, &rows[index])
 			}
 			expected, expectedErr := byKey.FinishPage(expected)
-			actual, err := bySeries.FinishPage(actual)
-			require.Equal(t, []any{expected, expectedErr, byKey.ValidRowCount}, []any{actual, err, bySeries.ValidRowCount}, "plan=%+v, query=%+v", plan, plan.Query)
+			for reducer, actual := range map[*Reducer][]byte{bySeries: actual, byRecords: reduceAsRecords(byRecords, nil, rows)} {
+				actual, err := reducer.FinishPage(actual)
+				require.Equal(t, []any{expected, expectedErr, byKey.ValidRowCount}, []any{actual, err, reducer.ValidRowCount}, "plan=%+v, query=%+v", plan, plan.Query)
+			}
 		}
 	})
 }

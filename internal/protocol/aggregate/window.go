@@ -16,6 +16,8 @@ const (
 type keyRun struct {
 	first, step int64
 	count       int
+	// windowIndex is where the window has the run, if the Reducer's isInWindow is set.
+	windowIndex int
 }
 
 // variableResults has, for each of some values of the variable, what depends on that alone.
@@ -50,6 +52,10 @@ type variableState struct {
 	// so each copies its part.
 	windowRun     keyRun
 	window, batch variableResults
+	// windowNumber counts the replacements of the window.
+	windowNumber int
+	// isInWindow says that the window has all runs of the batch.
+	isInWindow bool
 }
 
 // enterInterval makes the interval one that starts at value. The last of buckets is then its bucket.
@@ -111,7 +117,7 @@ func (r *Reducer) findInWindow(run keyRun) int {
 		if run.count < minWindowRunLength || run.step == 0 {
 			return -1
 		}
-		*w, index = keyRun{first: run.first, step: run.step}, 0
+		*w, index, r.windowNumber = keyRun{first: run.first, step: run.step}, 0, r.windowNumber+1
 		r.window.clearResults(len(r.intervalMasks))
 	}
 	if missingCount := int(index) + run.count - w.count; missingCount > 0 {
@@ -128,8 +134,11 @@ func (r *Reducer) computeVariableResults() {
 	}
 	batch, window := &r.batch, &r.window
 	batch.clearResults(len(r.intervalMasks))
-	for _, run := range r.runs {
+	r.isInWindow = true
+	for position, run := range r.runs {
+		windowNumber := r.windowNumber
 		start := r.findInWindow(run)
+		r.runs[position].windowIndex, r.isInWindow = start, r.isInWindow && start >= 0 && (position == 0 || windowNumber == r.windowNumber)
 		if start < 0 {
 			r.appendResults(batch, run)
 			continue

@@ -41,6 +41,15 @@ type Reducer interface {
 	ReduceRow(buffer []byte, source *Row) []byte
 }
 
+// Record is what a Reducer needs of a Row besides its layout.
+type Record struct{ Key, Data []byte }
+
+// GetSize returns about what the row takes in a page.
+func (r *Record) GetSize() int {
+	const headerBytes = 10
+	return headerBytes + len(r.Key) + len(r.Data)
+}
+
 // layoutLocation holds the offset of the layout's length prefix in the page,
 // and those of its bytes in the buffer.
 type layoutLocation struct{ prefix, start, end int }
@@ -90,8 +99,8 @@ func (p *PageBuilder) CopyResumeKey(key []byte) []byte {
 // AppendRow appends one row.
 func (p *PageBuilder) AppendRow(source *Row) {
 	if p.HasReducer() {
-		const recordHeaderBytes = 10
-		p.ExtendPage(p.reducer.ReduceRow(p.buffer, source), 1, recordHeaderBytes+len(source.Key)+len(source.Data))
+		record := Record{Key: source.Key, Data: source.Data}
+		p.ExtendPage(p.reducer.ReduceRow(p.buffer, source), 1, record.GetSize())
 		return
 	}
 	p.SetLayout(source.Layout)

@@ -52,6 +52,21 @@ func listValues(t require.TestingT, page *row.PageBuilder) (values []string) {
 	return values
 }
 
+// recordCollector is a merge.RecordReducer that has the result of listValues.
+type recordCollector struct{ values []string }
+
+func (c *recordCollector) ReduceRow(buffer []byte, source *row.Row) []byte {
+	return c.ReduceRecords(buffer, source.Layout, []row.Record{{Key: source.Key, Data: source.Data}})
+}
+
+func (c *recordCollector) ReduceRecords(buffer, _ []byte, records []row.Record) []byte {
+	for _, record := range records {
+		value, _ := row.SkipColumns(record.Data, 0)
+		c.values = append(c.values, fmt.Sprintf("%s=%s", record.Key, value))
+	}
+	return buffer
+}
+
 func TestEverySnapshotKeepsItsState(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		keys := rapid.StringMatching("[a-e]{1,2}")
@@ -83,6 +98,12 @@ func TestEverySnapshotKeepsItsState(t *testing.T) {
 				require.NoError(t, reader.Get(query, []byte(key), &gets))
 			}
 			require.Equal(t, expectedValues, listValues(t, &gets))
+			var reduced row.PageBuilder
+			reducer := &recordCollector{}
+			reduced.ResetWithReducer(nil, reducer)
+			_, _, err := reader.Scan(query, row.Range{}, false, merge.Limits{}, &reduced)
+			require.NoError(t, err)
+			require.Equal(t, expectedValues, reducer.values)
 			for _, reverse := range []bool{false, true} {
 				var page row.PageBuilder
 				_, _, err := reader.Scan(query, row.Range{}, reverse, merge.Limits{}, &page)

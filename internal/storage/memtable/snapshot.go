@@ -107,6 +107,25 @@ func (i *iterator) Next() (*row.Delta, error) {
 	return i.loadVisible(), nil
 }
 
+// AppendRecords implements merge.RecordIterator.
+func (i *iterator) AppendRecords(records []row.Record, run *merge.RecordRun) ([]row.Record, *row.Delta) {
+	records = append(records, row.Record{Key: i.delta.Key, Data: i.delta.Data})
+	layout, readPoint := i.version.layout, i.snapshot.readPoint
+	for i.advanceNode(); len(records) < cap(records) && i.snapshot.rangeTombstones == nil; i.advanceNode() {
+		current := i.getNode()
+		if current == nil {
+			break
+		}
+		newest := i.table.getVersion(address(current.newestVersion.Load()))
+		record := row.Record{Key: current.getKey(), Data: newest.getMemory()[versionBytes:]}
+		if newest.timestamp > readPoint || newest.base != 0 || newest.tombstonesLength > 0 || newest.layout != layout || !run.AcceptRecord(&record, newest.flags, newest.minTimestamp) {
+			break
+		}
+		records = append(records, record)
+	}
+	return records, i.loadVisible()
+}
+
 func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
 	return i.snapshot.appendChain(deltas, i.getNode().getKey(), i.version), nil
 }

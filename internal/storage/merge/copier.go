@@ -41,6 +41,11 @@ type rowCopier struct {
 	pendingRowCount  int
 	projectedData    []byte
 	stored, selected row.Row
+
+	// recordReducer is the page's reducer, or nil.
+	recordReducer RecordReducer
+	records       [maxUnfollowedRowCount]row.Record
+	run           RecordRun
 }
 
 func (c *rowCopier) setLayout(layout []byte) {
@@ -197,6 +202,8 @@ func (c *rowCopier) copyRun(rowCount int) error {
 	if !m.isReverse() && c.keepsWholeRecords {
 		c.setPageLayout()
 		c.page.AppendRecords(winner.batch.GetEntries(start, end), rowCount)
+	} else if c.takesRecords() {
+		c.reduceEntries(&winner.batch, start, end)
 	} else {
 		for index := start; index != end; index += m.step {
 			c.appendRecord(winner.batch.GetEntries(index, index+1))
@@ -244,8 +251,12 @@ func (c *rowCopier) appendRow(stored *row.Row) {
 func (c *rowCopier) copyDeltas(maxRowCount, maxBytes int) (isCopied bool, err error) {
 	m, delta := c.merger, c.merger.winner.delta
 	iterator, boundary := m.winner.iterator, m.getRunBoundary()
+	records, _ := iterator.(RecordIterator)
 	endRowCount, endSize := c.page.GetRowCount()+maxRowCount, c.page.GetSize()+min(maxBytes, maxRunBytes)
 	for delta != nil && c.page.GetRowCount() < endRowCount && c.page.GetSize() < endSize && !m.hasReached(delta.Key, boundary) && c.isCopyable(delta) {
+		if c.takesRecords() && records != nil {
+			return true, c.reduceDeltas(records, boundary, endRowCount-c.page.GetRowCount(), endSize-c.page.GetSize())
+		}
 		c.appendRow(&delta.Row)
 		m.key, isCopied = delta.Key, true
 		if delta, err = iterator.Next(); err != nil {

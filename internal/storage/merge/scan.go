@@ -130,6 +130,7 @@ func (r *Reader) mergePage(sources []Source, tail PropertiesProvider, limits Lim
 func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	merger, copier, selection := &r.merger, &r.copier, &r.combiner.selection
 	copier.merger, copier.combiner, copier.page = merger, &r.combiner, page
+	copier.recordReducer, _ = page.GetReducer().(RecordReducer)
 	copier.resetLayout()
 	mayCopy := selection.TimeRange.End == 0 && !selection.ReducesCells()
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes

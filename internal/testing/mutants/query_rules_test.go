@@ -14,6 +14,31 @@ var queryMutants = []mutant{
 		"server", "SelectEqualsModel",
 	},
 	{
+		"select: the sums of a load curve stay within 64 bits",
+		"protocol/aggregate/window_sums.go", "max(^lowest, highest) > maxWindowAddend", "lowest > highest",
+		"protocol/aggregate", "LoadCurve",
+	},
+	{
+		"select: the sums of a load curve belong to one value of the other keys",
+		"protocol/aggregate/window_sums.go", " || w.generation != r.generation", "",
+		"server", "SelectEqualsModel",
+	},
+	{
+		"select: a formula's numbers stay within 64 bits",
+		"protocol/aggregate/formula.go", "return scale, minScale, f.bitCount <= maxFormulaBitCount &&", "return scale, minScale,",
+		"server", "SelectEqualsModel",
+	},
+	{
+		"select: a product has the fraction digits of its factors",
+		"protocol/aggregate/accumulator.go", "a.cell.formula != nil && a.cell.hasVaryingScale()", "false",
+		"server", "SelectEqualsModel",
+	},
+	{
+		"select: a row that ties with the cutoff's first sort key is compared",
+		"protocol/aggregate/ranking.go", "len(r.SortKeys) > 1", "false",
+		"server", "SelectEqualsModel",
+	},
+	{
 		"select: a limit for each prefix holds across pages",
 		"../client/query.go", "prefixRowCount > plan.PrefixLimit", "prefixRowCount < 0",
 		"server", "SelectEqualsModel",

@@ -165,6 +165,21 @@ var scanMutants = []mutant{
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
+		"scan: unflushed records, they end before another source's key",
+		"storage/merge/records.go", "bytes.Compare(record.Key, r.end) < 0", "bytes.Compare(record.Key, r.end) <= 0",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: unflushed records, an expired cell is combined",
+		"storage/merge/records.go", " && minTimestamp >= r.minTimestamp", "",
+		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: unflushed records, a later write is invisible",
+		"storage/memtable/snapshot.go", "newest.timestamp > readPoint ||", "readPoint < 0 ||",
+		"storage/memtable", "EverySnapshot",
+	},
+	{
 		"scan: unflushed run, an expired cell is combined",
 		"storage/merge/copier.go", " && delta.MinTimestamp >= c.minTimestamp", "",
 		"storage/merge", "SeriesMatchModel",
@@ -326,7 +341,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: series of a reducer, a gathered row has each cell",
-		"protocol/aggregate/series.go", "if cell.skippedCount < 0 {", "if cell.skippedCount = max(cell.skippedCount, 0); false {",
+		"protocol/aggregate/series.go", "case cell.skippedCount < 0:", "case cell.skippedCount < 0:\nisNumber = true",
 		"protocol/aggregate", "FuzzSeries",
 	},
 	{
@@ -401,7 +416,7 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: series of a reducer, a gathered row precedes the key filter's boundary",
-		"protocol/aggregate/series.go", " || keys.hasPassed(source.Key, keys.boundary)", "",
+		"protocol/aggregate/series.go", "reachesBoundary && keys", "reachesBoundary && false && keys",
 		"protocol/aggregate", "FuzzPlan",
 	},
 	{
