@@ -44,14 +44,6 @@ func (k *Keys) SkipSuffixes(start int, distance uint64) int {
 	return last.Start + 1 + int(min((distance-(last.First-first))/max(last.Step, 1), uint64(last.End-last.Start-1)))
 }
 
-// HasKeyAt reports whether key is the one at index. It is faster than a comparison with AppendKey.
-func (k *Keys) HasKeyAt(index int, key []byte) bool {
-	run := k.GetRunAt(index)
-	text, hasPrefix := bytes.CutPrefix(key, k.prefix)
-	number, isValid := run.Format.parseSuffix(text)
-	return hasPrefix && isValid && (run.Format == NoSuffix || number == run.GetSuffix(index))
-}
-
 // SearchForward returns an index from start on, before which every key is below key. It is start only if the
 // key there is key, which must not be below it. It is faster than Search if key is in the series of start.
 func (k *Keys) SearchForward(start int, key []byte) int {

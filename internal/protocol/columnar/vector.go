@@ -198,15 +198,11 @@ func (p *packedVector) addPatches(data []byte, start int, output []int64) {
 		}
 		return
 	}
-	// These are the terms of getPatch, in registers.
-	highs, highWidth, highMask := data[p.highOffset:], uint(p.highWidth), uint64(1)<<p.highWidth-1
-	bit, lastBit, unit := uint(patch)*highWidth, uint(p.patchCount-1)*highWidth, uint64(1)<<p.width
 	for first := 0; first < len(output); first += maxPackedWidth {
 		marks := binary.LittleEndian.Uint64(data[int(p.markOffset)+(start+first)>>3:]) >> ((start + first) & 7)
 		for marks &= 1<<min(len(output)-first, maxPackedWidth) - 1; marks != 0; marks &= marks - 1 {
-			bit = min(bit, lastBit)
-			output[first+bits.TrailingZeros64(marks)] += int64(unit * (p.highBase + binary.LittleEndian.Uint64(highs[bit>>3:bit>>3+8])>>(bit&7)&highMask))
-			bit += highWidth
+			output[first+bits.TrailingZeros64(marks)] += int64(p.getPatch(data, patch))
+			patch++
 		}
 	}
 }

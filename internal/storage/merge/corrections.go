@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"bytes"
+
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -66,7 +68,7 @@ func (r *Reader) extendRun(rowCount, maxRowCount int) int {
 	}
 	newer := &m.cursors[newerIndex]
 	for entryIndex := int(newer.getEntry().index); index < end; entryIndex++ {
-		if !current.block.HasKeyAt(index, newer.batch.GetKey(entryIndex)) {
+		if r.lastKey = current.block.AppendKey(r.lastKey[:0], index); !bytes.Equal(r.lastKey, newer.batch.GetKey(entryIndex)) {
 			break
 		}
 		if len(r.correctedIndexes) == 0 {

@@ -112,10 +112,7 @@ func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location ha
 		return false, nil
 	}
 	// One row has a few bytes in each vector, and their offsets are known only after the header is parsed.
-	// A long scan of some columns reads only their vectors.
-	if access == merge.AccessPoint || request.Selection.HasAllColumns() && !request.Selection.KeysOnly {
-		prefetch.GetSliceSpan(stored).Load()
-	}
+	prefetch.GetSliceSpan(stored).Load()
 	if request.HoldsManyBlocks && stored[len(stored)-trailerBytes] == codecColumnar {
 		view.stored = append(view.stored[:0], stored...)
 		stored = view.stored
