@@ -95,6 +95,19 @@ func measureReads(b *testing.B, prefix string, sources []merge.Source, deltas []
 	measureRows(b, prefix+"scan", func(page *row.PageBuilder) (int, error) {
 		return scanRows(row.Range{Start: drawKey()}, false, merge.Limits{}, page)
 	})
+	// A client on another machine gets series, or else transposed records.
+	var codec row.PageCodec
+	var compact []byte
+	for name, limits := range map[string]merge.Limits{"remote-short-scan": {RowCount: 96}, "remote-scan": {}} {
+		measureRows(b, prefix+name, func(page *row.PageBuilder) (int, error) {
+			page.PermitsSeries = true
+			rowCount, err := scanRows(row.Range{Start: drawKey()}, false, limits, page)
+			if 2*page.GetSeriesBytes() < len(page.GetPage()) {
+				compact, _ = codec.AppendCompactPage(compact[:0], page.GetPage())
+			}
+			return rowCount, err
+		})
+	}
 }
 
 func measureCompaction(b *testing.B, sources []merge.Source, version int) {
