@@ -24,14 +24,14 @@ A weighted sum of the terms was not built: it has no threshold for "even enough"
 
 | Term | Starts | Stops | A receiver stays within |
 | --- | --- | --- | --- |
-| Load | 1.5 times the mean, and 2,000 gets a second above it; or saturation | 1.1 times the mean; the mean after saturation | 1.1 times the mean; 95% of its processors and of its measured capacity |
+| Load | 1.5 times the mean, and 2,000 gets a second above it; or saturation | 1.1 times the mean; the mean after saturation | 1.1 times the mean; 93.5% of its processors and of its measured capacity |
 | Each table, and then the totals | A count deviates by 15% and over one region | No two differ by more than one, or 5% where that copies | 1.3 times the mean; 80%; not hot in the last 10 minutes |
 | Disks | A difference of 5%; from a disk near the mean, a third more free space | | [Two copies at a time](bug-B1001-replica-moves-accumulate.md) |
 | Successors | 65% and 3 regions above its share of the copysets | 25% and 1 | The disks' tolerance |
 
 **Load** is in gets: a write counts as two, and a scan as its time over 8 µs or its rows over 100. Release 0.5.0 reports only rows and no saturation, so only the first condition applies to its servers. A server's rate is the sum of the *lower* of each region's last two windows, and is compared with the mean of the *higher* of each server's. So a burst, a scan that passes through the table, and the order of the reports make nobody hot.
 
-**Saturation** must show in both windows: over 85% of the processors at 1.2 times the mean rate, a queue of 100 ms or refusals at 1.1 times, or both at any rate. The offered load is then taken as 1.4 times the served one. If most servers queue, it is ignored.
+**Saturation** must show in both windows: over 85% of the processors at 1.2 times the mean rate, a queue of 100 ms or refusals at 1.1 times, or both at any rate. After a minute above 85%, the mean of that period decides, from 1.13 times. The offered load is then taken as 1.4 times the served one. If most servers queue, it is ignored.
 
 **A split by load** applies to a region with 15% of its server's load that fits nowhere. Its owner keeps a sample of up to 1,024 keys of the last 4 s, weighted by cost, and cuts at its quantiles; a row with a whole part's load becomes a region. The leader measures the parts for 0.75 s and plans again at once. Keys whose newest quarter lies beyond the oldest quarter are sequential, and are not split.
 
@@ -133,3 +133,20 @@ A pass ends when its last move does, so one slow copy delays the next pass. Drai
 In `scan-only.json` the balancer moved 30 to 56 of 120 regions, several seconds after the table's load had finished, and even at 1% of the scan rate. A server's first report is its baseline, so the servers that reported before the 1.6 s load counted it and the others did not. The smoothed rate then kept them hot for 20 s. Any short burst on one server has the same effect, and each move costs a flush, a copy and a cold cache.
 
 A server is now hot only if both its smoothed rate and the rate of its latest report are. Taking the lower of the two as its rate was rejected: reports are up to 2 s apart, so when a uniform load stops, the servers that have not yet reported would look hot.
+
+## A relief at a random time
+
+`TestClusterNearItsCapacityComesToRest` failed for 1 to 2% of new seeds with four servers. A server at 91 to 95% beside a mean of 80% was just below the threshold, which noise crossed after any number of minutes. The relief then took its demand as 1.4 times the served, and needed 8 to 11 steps. At a mean of 90%, receivers that had been filled to 95% met two windows with a queue in the same way.
+
+| Change | Failed runs at 80%; at 90% |
+| --- | --- |
+| None | 3; 1 of 150 |
+| No split if four smaller regions can remove the excess | 7; 1 of 300 |
+| The factor of 1.4 only above 97% | 3; 1 of 300 |
+| Receivers up to 93% | 17; 0 of 1,000 |
+| The mean of a busy period decides after a minute, from 1.12 times | 3; 1 of 400 |
+| Both of those, without the factor after such a period | 1; 0 of 1,000 |
+| The same from 1.13 times, and up to 92% | 0; 0 of 1,000. But a hot range stayed above 103% in 20 of 150 runs of its test. |
+| **From 1.13 times, and up to 93.5%** | None of 700 other seeds, at any of the four loads; the hot range passes 150 |
+
+With 12 servers, 2 of 120 seeds fail, before and after. In one, 7 of 12 servers queue at a mean demand of 105%, which counts as a lack of capacity until noise hides one queue, although the other five are at 56 to 73%. In the other, the moves for the successors follow two late reliefs.

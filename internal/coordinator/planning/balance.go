@@ -93,6 +93,7 @@ type Balancer struct {
 	// hotTimes and reliefTimes hold, by server id, when it was last hot and when it last gave up load.
 	hotTimes, reliefTimes map[uint64]time.Time
 	capacities            map[uint64]measuredCapacity
+	busyPeriods           map[uint64]busyPeriod
 	// splitLoads holds the load of each server that has split a region to give its parts away.
 	splitLoads map[uint64]serverLoad
 	// unevenTableIDs has allTablesID for the total counts.
@@ -151,7 +152,7 @@ func (m *Balancer) PlanPass(planner *Planner, input BalanceInput) BalancePlan {
 	}
 	if m.hotTimes == nil {
 		m.hotTimes, m.reliefTimes, m.capacities, m.spreadingServerIDs = map[uint64]time.Time{}, map[uint64]time.Time{}, map[uint64]measuredCapacity{}, map[uint64]bool{}
-		m.splitLoads = map[uint64]serverLoad{}
+		m.splitLoads, m.busyPeriods = map[uint64]serverLoad{}, map[uint64]busyPeriod{}
 	}
 	m.passCount++
 	b := &balancePass{

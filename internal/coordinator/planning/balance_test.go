@@ -343,3 +343,16 @@ func TestBusyServerWithoutAQueueKeepsAboutTheMeanLoad(t *testing.T) {
 	require.Positive(t, s.runFor(time.Minute))
 	require.InDelta(t, 0.7, s.getDemands()[1], 0.05)
 }
+
+// Noise alone would start this relief at a random time, or never.
+func TestServerThatStaysBusyIsRelievedAfterAMinute(t *testing.T) {
+	s := newSimulation(t, 1, 12, 0)
+	for _, region := range s.addTable(1, 40*len(s.servers), 0.78*s.getCapacity(), 0) {
+		if region.Route.ServerId == 1 {
+			region.offeredRate *= 1.18
+		}
+	}
+	require.Zero(t, s.runFor(50*time.Second))
+	require.Positive(t, s.runFor(20*time.Second))
+	require.InDelta(t, 0.79, s.getDemands()[1], 0.03)
+}

@@ -17,8 +17,10 @@ const (
 	busyUtilization    = 0.85
 	busyRateFactor     = 1.2
 	queueingRateFactor = 1.1
+	// After minBusyDuration above busyUtilization, the mean of that period decides, from lastingRateFactor.
+	minBusyDuration, lastingRateFactor = time.Minute, 1.13
 	// demandFactor estimates the offered rate of a saturated server from the served one,
-	// unless it has no queue and is below fullUtilization: it then serves all that is offered.
+	// unless it has no queue, and is below fullUtilization or has long been busy: it then serves all that is offered.
 	demandFactor, fullUtilization = 1.4, 0.93
 	// The estimated excess is at most headroomFactor times the idle share of the cluster. A larger
 	// one would fill the receivers until the next server is saturated.
@@ -40,7 +42,7 @@ const (
 type loadLimit struct{ rateFactor, excessRate, utilization float64 }
 
 var (
-	reliefLimit   = loadLimit{1.1, minExcessRate / 4, 0.95}
+	reliefLimit   = loadLimit{1.1, minExcessRate / 4, 0.935}
 	evennessLimit = loadLimit{1.3, minExcessRate / 2, 0.8}
 )
 
@@ -111,12 +113,13 @@ func (b *balancePass) measureLoads() {
 		if server.Saturation.ProcessorCount > 0 { // Its reports do not show the regions that it has just received.
 			server.utilization = max(server.Saturation.PeakUtilization, server.rate*b.coresPerRate/server.Saturation.ProcessorCount)
 		}
+		isLastinglyBusy := b.trackBusyPeriod(server, servedRate/float64(len(b.servers)))
 		// If most servers queue, the cluster lacks capacity, and moves would only take more of it.
 		server.isSaturated = 2*saturatedCount <= len(b.servers) && sustainedRate > max(minExcessRate, minSustainedShare*server.rate) &&
-			sustainedRate > getSaturatedFactor(server.Saturation)*peakMean && !b.isSaturationOutdated(server)
+			(sustainedRate > getSaturatedFactor(server.Saturation)*peakMean || isLastinglyBusy) && !b.isSaturationOutdated(server)
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
-		if server.isSaturated && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization) {
+		if server.isSaturated && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization && !isLastinglyBusy) {
 			server.scale = min(demandFactor, 1+headroomFactor*(1-meanUtilization))
 		}
 		// A split disturbs the load, and has been useless unless its parts move.
@@ -135,6 +138,26 @@ func (b *balancePass) measureLoads() {
 		}
 		b.meanRate += server.rate / float64(len(b.servers))
 	}
+}
+
+// busyPeriod is the time in which a server has been above busyUtilization without a relief.
+type busyPeriod struct {
+	startTime time.Time
+	// These are the sums over its passes, of its rate and of the mean server's.
+	rateSum, meanRateSum float64
+}
+
+// trackBusyPeriod reports whether server has been busy for minBusyDuration, at lastingRateFactor times the mean rate.
+// Noise would carry such a server over busyRateFactor at some random time, perhaps hours later.
+func (b *balancePass) trackBusyPeriod(server *balanceServer, meanRate float64) bool {
+	period := b.busyPeriods[server.Id]
+	if server.Saturation.PeakUtilization <= busyUtilization || b.isSaturationOutdated(server) {
+		delete(b.busyPeriods, server.Id)
+		return false
+	}
+	period = busyPeriod{cmp.Or(period.startTime, b.Time), period.rateSum + server.rate, period.meanRateSum + meanRate}
+	b.busyPeriods[server.Id] = period
+	return b.Time.Sub(period.startTime) >= minBusyDuration && period.rateSum > lastingRateFactor*period.meanRateSum
 }
 
 // getSaturatedFactor returns the multiple of the mean rate above which requests explain saturation.
