@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	hugePageBytes = 2 << 20
+	hugePageBytes    = 2 << 20
+	hugePageModePath = "/sys/kernel/mm/transparent_hugepage/enabled"
 	// lookaheadDivisor is the ratio of the heap to the memory that is populated beyond it.
 	lookaheadDivisor  = 8
 	maxLookaheadBytes = 128 << 20
@@ -67,7 +68,7 @@ func alignToHugePage(address uintptr) uintptr {
 // canUseHugePages reports whether the kernel leaves the page size to the process, and does
 // not charge for memory that is never touched.
 func canUseHugePages() bool {
-	hugePageMode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	hugePageMode, _ := os.ReadFile(hugePageModePath)
 	overcommitMode, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	return bytes.Contains(hugePageMode, []byte("[madvise]")) && !bytes.HasPrefix(overcommitMode, []byte("2"))
 }

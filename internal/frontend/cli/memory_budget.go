@@ -13,6 +13,8 @@ import (
 const (
 	minMemoryMiB    = 128
 	baseMemoryBytes = admission.BaseBytes
+	// Huge pages make about 25 MiB more of the executable resident.
+	minHugeCodeBudget = 2 << 30
 
 	memoryFlagUsage = "memory budget of the process (default: half of the machine's or container's memory, at most GOMEMLIMIT)"
 )

@@ -67,6 +67,9 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		return err
 	}
 	processors.UseHugePages(ctx, int(budget.getHugePageBytes()), 0)
+	if budget >= minHugeCodeBudget {
+		go processors.UseHugeCodePages(ctx)
+	}
 	// Every port opens before the server joins, which fences a running server of the same name.
 	httpServer, err := process.startHTTPServer()
 	if err != nil {
