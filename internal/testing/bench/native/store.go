@@ -57,7 +57,7 @@ func OpenStore(ctx context.Context, target Target) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", target.Seeds, err)
 	}
-	network := &countingNetwork{isCoordinator: map[string]bool{}}
+	network := &countingNetwork{TCP: transport.ClientTCP, isCoordinator: map[string]bool{}}
 	for _, coordinator := range status.Coordinators {
 		network.isCoordinator[coordinator.Address] = true
 	}
