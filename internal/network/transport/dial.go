@@ -47,7 +47,7 @@ func (t TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 		for _, hostAddress := range hostAddresses {
 			conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(hostAddress, port))
 			if err == nil {
-				return newTCPConn(conn.(*net.TCPConn), t.getUnacknowledgedTimeout(), t.LimitsUnsentBytes)
+				return t.newConn(conn.(*net.TCPConn), true)
 			}
 			// A refusal at one address does not show that a silent one has no process.
 			if netError, ok := errors.AsType[net.Error](err); ok && netError.Timeout() || ctx.Err() != nil {

@@ -13,6 +13,10 @@ const (
 	maxRetransmissionIntervalMilliseconds = 1000
 
 	maxUnsentBytes = 128 << 10
+
+	// Linux delays an acknowledgment for 40 ms, and stops delaying them once that has expired. After
+	// maxRequestGap, the next request would hardly arrive within that delay either.
+	minRequestGap, maxRequestGap = 35 * time.Millisecond, 250 * time.Millisecond
 )
 
 // limitRetransmission bounds the time for which a connection stays stalled
@@ -27,6 +31,18 @@ func limitRetransmission(descriptor uintptr, timeout time.Duration) {
 // limitUnsentBytes does not limit the bytes in flight.
 func limitUnsentBytes(descriptor uintptr) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+}
+
+// delayAcknowledgment precedes a request, and requires the mutex. It saves a packet whenever
+// the next request follows the reply within the kernel's delay; see journal/request-cpu-floor.md.
+func (c *tcpConn) delayAcknowledgment() {
+	now := getLoopTime()
+	if gap := now - c.lastWriteTime; gap > minRequestGap && gap < maxRequestGap {
+		var isQuick int32
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+			uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+	}
+	c.lastWriteTime = now
 }
 
 // readSocket cannot block, so it bypasses the scheduler, which would wake its

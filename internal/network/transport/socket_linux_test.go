@@ -103,6 +103,34 @@ func TestBlockedConnectionHoldsFewUnsentBytes(t *testing.T) {
 	require.LessOrEqual(t, unsentBytes, 256<<10)
 }
 
+func TestAcknowledgmentIsDelayedAfterAMediumGap(t *testing.T) {
+	for _, testCase := range []struct {
+		name              string
+		network           TCP
+		gap               time.Duration
+		expectedIsDelayed bool
+	}{
+		{"a client after a medium gap", ClientTCP, 2 * minRequestGap, true},
+		{"a client after a long gap", ClientTCP, 2 * maxRequestGap, false},
+		{"a peer after a medium gap", TCP{}, 2 * minRequestGap, false},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			sender, _ := openConnection(t, testCase.network)
+			for isOnTime := false; !isOnTime; { // A pause of this thread would lengthen the gap.
+				startTime := getLoopTime()
+				sender.lastWriteTime = startTime - testCase.gap
+				// A write of no bytes leaves the kernel's own choice unchanged.
+				_, isDone := sender.TryWrite(nil)
+				require.True(t, isDone)
+				isOnTime = getLoopTime()-startTime < minRequestGap
+			}
+			isQuick, err := unix.GetsockoptInt(int(sender.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+			require.NoError(t, err)
+			require.Equal(t, testCase.expectedIsDelayed, isQuick == 0)
+		})
+	}
+}
+
 func TestClientConnectionOutlastsAClosedWindow(t *testing.T) {
 	const pauseDuration = 4500 * time.Millisecond
 	listener, err := ClientTCP.Listen("127.0.0.1:0")

@@ -15,6 +15,9 @@ func limitRetransmission(uintptr, time.Duration) {}
 // limitUnsentBytes keeps the default.
 func limitUnsentBytes(uintptr) {}
 
+// delayAcknowledgment keeps the default.
+func (c *tcpConn) delayAcknowledgment() {}
+
 func readSocket(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	byteCount, err := syscall.Read(int(descriptor), buffer)
 	errno, _ := errors.AsType[syscall.Errno](err)

@@ -32,6 +32,8 @@ type TCP struct {
 	// LimitsUnsentBytes keeps few unsent bytes in the kernel for a dialed connection, so that the end
 	// of a write is close to the peer's receipt of it.
 	LimitsUnsentBytes bool
+	// DelaysAcknowledgments lets the next request of a dialed connection acknowledge a reply, on Linux.
+	DelaysAcknowledgments bool
 	// AllowsSlowPeer selects slowPeerTimeout, for dialed and accepted connections.
 	AllowsSlowPeer bool
 	// UsesEventLoop serves the accepted connections on the event loop of the process, on Linux.
@@ -39,7 +41,7 @@ type TCP struct {
 }
 
 // ClientTCP is the network of both ends of a connection between a client and a server.
-var ClientTCP = TCP{LimitsUnsentBytes: true, AllowsSlowPeer: true, UsesEventLoop: true}
+var ClientTCP = TCP{LimitsUnsentBytes: true, DelaysAcknowledgments: true, AllowsSlowPeer: true, UsesEventLoop: true}
 
 func (t TCP) getUnacknowledgedTimeout() time.Duration {
 	if t.AllowsSlowPeer {
@@ -69,7 +71,7 @@ func (l tcpListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err = newTCPConn(conn.(*net.TCPConn), l.network.getUnacknowledgedTimeout(), false)
+	conn, err = l.network.newConn(conn.(*net.TCPConn), false)
 	if err == nil && l.network.UsesEventLoop {
 		return moveToEventLoop(conn.(*tcpConn)), nil
 	}
@@ -82,23 +84,26 @@ type tcpConn struct {
 	*net.TCPConn
 	raw syscall.RawConn
 	// descriptor is valid until isClosed is set, and during WatchReadable, which keeps it open.
-	descriptor uintptr
+	descriptor            uintptr
+	delaysAcknowledgments bool
 
 	mutex         sync.Mutex
 	isClosed      bool
 	writeDeadline time.Time
+	// lastWriteTime belongs to delayAcknowledgment.
+	lastWriteTime time.Duration
 }
 
-func newTCPConn(conn *net.TCPConn, timeout time.Duration, limitsUnsentBytes bool) (_ net.Conn, err error) {
-	c := &tcpConn{TCPConn: conn}
+func (t TCP) newConn(conn *net.TCPConn, isDialed bool) (_ net.Conn, err error) {
+	c := &tcpConn{TCPConn: conn, delaysAcknowledgments: isDialed && t.DelaysAcknowledgments}
 	if c.raw, err = conn.SyscallConn(); err == nil {
 		err = c.raw.Control(func(descriptor uintptr) { c.descriptor = descriptor })
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	limitRetransmission(c.descriptor, timeout)
-	if limitsUnsentBytes {
+	limitRetransmission(c.descriptor, t.getUnacknowledgedTimeout())
+	if isDialed && t.LimitsUnsentBytes {
 		limitUnsentBytes(c.descriptor)
 	}
 	return c, nil
@@ -189,6 +194,9 @@ func (c *tcpConn) TryWrite(data []byte) (byteCount int, done bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed {
+		if c.delaysAcknowledgments {
+			c.delayAcknowledgment()
+		}
 		byteCount, _ = writeSocket(c.descriptor, data) // The following Write reports a failure.
 	}
 	return byteCount, byteCount == len(data)
