@@ -103,6 +103,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [The cost of one unbatched request](rpc-read-path.md)
 - [An event loop for client connections](event-loops.md)
 - [A server's CPU at ten times the load](request-cpu.md)
+- [Every part of an operation's CPU time, and its floor](request-cpu-floor.md)
 - [An independent check of the event loop](event-loop-check.md)
 - [How many processors a node uses](processor-share.md)
 - [The CPU time of an idle node](idle-cost.md)
