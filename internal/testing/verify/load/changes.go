@@ -165,10 +165,24 @@ func (c *changeChecker) checkWrite(write *history.Operation) error {
 	}
 	origin := c.load.clusterClock.getTime().Add(-c.load.recorder.getTime())
 	start, end := origin.Add(write.Call-c.getClockError()).UnixMicro(), origin.Add(write.Return+c.getClockError()).UnixMicro()
-	if start > c.model.startTime && !c.model.hasEffect(write, start, end) {
+	if start > c.model.startTime && !c.model.hasEffect(write, start, end) && !c.isEffectiveResend(write, start) {
 		return fmt.Errorf("the feed lacks the write %+v to row %s in [%v, %v]", write.Mutation, write.Key, write.Call, write.Return)
 	}
 	return nil
+}
+
+// isEffectiveResend reports whether a gateway may have taken write for the resend of an equal one, and the row showed its
+// effect at changeTime. The gateway then acknowledges it without a change; see docs/bigtable.md.
+func (c *changeChecker) isEffectiveResend(write *history.Operation, changeTime int64) bool {
+	var before history.Row
+	if rows := c.model.listRowsAt(history.Range{Start: write.Key, End: write.Key + "\x00"}, changeTime); len(rows) > 0 {
+		before = rows[0].Row
+	}
+	_, usesGateway := c.load.tableSession.store.(*bigtableStore)
+	after, _ := before.ApplyMutation(write.Mutation)
+	return usesGateway && after == before && slices.ContainsFunc(c.load.recorder.listOperations(), func(earlier history.Operation) bool {
+		return earlier.Kind == history.KindMutate && earlier.Key == write.Key && earlier.Mutation == write.Mutation && earlier.Call < write.Call
+	})
 }
 
 func (c *changeChecker) checkRestore(ctx context.Context) error {

@@ -110,3 +110,24 @@ func TestOnlyAnExpiredShortTimeoutIsNoRefusal(t *testing.T) {
 	require.Equal(t, history.RefusalOverloaded, classifyRefusal(expired, operationTimeout))
 	require.Equal(t, history.RefusalOverloaded, classifyRefusal(errors.Join(context.DeadlineExceeded, client.ErrOverloaded), 13*time.Millisecond))
 }
+
+func TestFeedMayLackOnlyARepeatedGatewayWriteThatChangesNothing(t *testing.T) {
+	write := history.Operation{Kind: history.KindMutate, Call: time.Minute, Key: "row", Mutation: history.Mutation{Action: history.ActionDeleteRegister}}
+	equal, other := write, write
+	equal.Call, other.Call, other.Mutation.Action = time.Second, time.Second, history.ActionDeleteRow
+	for name, testCase := range map[string]struct {
+		store    Store
+		earlier  history.Operation
+		register string
+		isExempt bool
+	}{
+		"resend":           {&bigtableStore{}, equal, "", true},
+		"native client":    {nativeStore{}, equal, "", false},
+		"no equal write":   {&bigtableStore{}, other, "", false},
+		"effect is absent": {&bigtableStore{}, equal, "set", false},
+	} {
+		load := &Load{tableSession: session{store: testCase.store}, recorder: &recorder{history: history.History{Operations: []history.Operation{testCase.earlier, write}}}}
+		model := &changeModel{keys: []string{"row"}, states: map[string][]rowState{"row": {{row: history.Row{Left: "x", Register: testCase.register}}}}}
+		require.Equal(t, testCase.isExempt, (&changeChecker{load: load, model: model}).isEffectiveResend(&write, 1), name)
+	}
+}
