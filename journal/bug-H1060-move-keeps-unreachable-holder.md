@@ -8,3 +8,4 @@ Status: fixed.
 - **Fix:** The planner chooses a server that the leader cannot reach only if no other qualifies.
 - **Tried first:** a substitute in the owner's relocation, for a slow and suspected holder. The seed's history stayed the same.
 - **Test:** `TestMoveKeepsAServerThatAcceptsNoConnectionsOnlyIfNoOtherExists`. The seed passes, but with a different history, which alone would prove little.
+- **Second reader:** The fix also left out the region's owner, which a recovery without another choice can give such a server. It would then have had no local copies. The owner is now exempt: `TestOwnerThatAcceptsNoConnectionsStaysInItsReplicaSet`.

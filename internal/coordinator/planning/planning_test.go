@@ -207,6 +207,12 @@ func TestMoveKeepsAServerThatAcceptsNoConnectionsOnlyIfNoOtherExists(t *testing.
 	}
 }
 
+func TestOwnerThatAcceptsNoConnectionsStaysInItsReplicaSet(t *testing.T) {
+	servers := planningtest.MakeServers(4)
+	servers[2].IsUnreachable = true
+	require.Contains(t, planningtest.MakePlanner(servers, nil).SelectCopyset(servers[2].Id, []uint64{1, 2, 3}, 0), servers[2].Id)
+}
+
 func TestBalancerEvensOutDisksAndThenRests(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const regionCount, regionBytes = 300, 1 << 20
