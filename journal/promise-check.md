@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-060-under-overload) found no lost write, and two wrong answers after a schema change, which are fixed.
+**Result.** Each release is checked from outside, by a separate recorder or by new checks in `verify`. [The latest check](#the-check-of-060-with-joins-expiry-and-evictions) found no lost write and no wrong answer. [An earlier one](#the-check-of-060-under-overload) found two wrong answers after a schema change, which are fixed.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](fault-catalogue.md#the-tests-of-each-promise), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -568,7 +568,7 @@ Three of the runs used the Bigtable API, three the race detector, and four were 
 | A scan page ignores the corrections of a run | 1 |
 | The fix of W621 is reverted | 0; 4 in 60 s with 192,000 rows |
 
-The standing table is too small to find W621, probably because its files are rewritten too soon after a schema change. That bug keeps its own test.
+That version of `verify` did not find W621, because the files are rewritten soon after a schema change. The next check closed the gap.
 
 ### Findings
 
@@ -594,6 +594,64 @@ Against 5db1249b, one promise is weaker on purpose: after all three processes of
 ### Not covered
 
 Real power losses; TLS together with full disks or wrong clocks; joins of two tables, windows, TTLs and changes of the SQL schema under faults; Python, Java and Node clients; a gateway that sheds reads; S3; data beyond memory; real machines. Few evictions occurred, probably because the throttled server's peers were slow too.
+
+## The check of 0.6.0 with joins, expiry and evictions
+
+A model that had written none of the code took up the gaps of the previous check, on commits from 74eea8e2 to 35898522. All processes shared four cores of a busy machine.
+
+### Promises and method
+
+| Promise | Check |
+| --- | --- |
+| P1 to P5, the outcomes of failed writes, resends, feeds and restores, 30 s of unavailability | `verify` as before |
+| A query reads each row once while regions move and servers fail | `verify` now also joins the readings to a third table that has region actions of its own, from either side, by an outer join and by `EXISTS`. It joins them to themselves, and reads them through a window. |
+| No cell expires early or over a second late, and none returns | One write of readings in eight expires within 4 s. Its expiry counts as a deletion between those bounds, with 0.5 s for the clocks, and the first query that omits the row ends that interval. Runs that skew cluster time have no such writes. |
+| A changed limit hides and restores nothing wrongly (P5) | About every 3 s the TTL is doubled and lowered again, with queries back to back meanwhile. |
+| An eviction costs no answer | A temporary build evicts healthy servers at random and readmits them after 2 s, beside every kind of fault. Throttling alone gave 2 evictions in 15 faults, and 2 in 13 longer ones. |
+| A call is shed only after 0.5 s or a quarter of its timeout, and then has no effect | 600 callers sent batches of 200 increments to five servers on two cores, through crashes and cuts, beside one run of `verify`. |
+
+| Runs of 40 to 90 s | Unchanged eviction | Forced evictions |
+| --- | --- | --- |
+| Runs | 16 | 12 |
+| Lost writes and wrong answers | 0 | 0 |
+| Other violations | 0 | 1, B1070 |
+| Recorded operations; of those queries | 1,083,377; 12,129 | 819,922; 10,001 |
+| Faults; moves, splits and merges; schema changes | 221; 2,693; 1,155 | 178; 2,008; 1,076 |
+| Evictions; their moves; takeovers | Not counted in all | 274; 1,448; 96 |
+| Longest unavailability | 11.5 s | 10.9 s |
+| Seeds of the simulation with 2,000 readings, from 145100 to 145499; failures | | 254; 0 |
+
+Two runs were upgrades from 0.5.0, three used the Bigtable API, and one TLS. One of the 16 had the shorter probation, and no forced verdict. The overload had 2,689,420 acknowledged increments, 43,530 unknown ones and 5,748,170 shed ones; none was wrong or shed too early. A first attempt with `bench` ended early, because its generators lacked cores.
+
+**It can fail.** Each broken build ran for 40 s.
+
+| Broken build | TTL varies by 2 s | TTL is doubled |
+| --- | --- | --- |
+| The fix of W621 is reverted | 12 wrong answers | 9 |
+| A changed limit applies to the earlier files at once | 0 | 9 |
+| An idle region never advances its clock | 0 | Not run |
+
+So the first form of the check was replaced; 11 of the 16 runs, 3 of the 12 and 169 seeds had it. The last row probably stays unseen because every region of this table gets writes. The model of time covers idle regions.
+
+### Findings and second readings
+
+| Subject | Verdict |
+| --- | --- |
+| [B1070](bug-B1070-verify-expects-resend-in-feed.md) | A fault of the check: the gateway behaved as documented. Its exemption has had no second reader. |
+| The exemption of [B920](bug-B920-verify-rejects-shed-calls.md) | Too wide: it accepted a call that was shed at once. It now requires the queues' least wait. |
+| A short timeout that ends in a queue (d091f021, 05fbf1e1) | Right, but it matched a text, and not that of the client's own queue. The client now keeps the error's type. |
+| [H1060](bug-H1060-move-keeps-unreachable-holder.md) | Right for other holders, but it also dropped the owner from its replica set. Fixed in bf9d5291. |
+| [H1040](bug-H1040-two-slow-holders-leave-no-successor.md) | Right. Repair still drops no copy without a full set in two racks. |
+| bd7c8f9c | Every changed test is as strict or stricter. The one miss of the import's limit is pinned to 12.03, where 13 had hidden it. |
+| `TestReadIsShedAfterHalfOfItsTimeoutInTheSocket` | As strict: it tests both sides of both bounds. |
+| `Budget.LendBytes` | Right. A loan does not wait for reservations that are already granted, so both can hold 9/8 of the budget above the base until those end. A refused SQL allocation is lent for an instant too, which can refuse a Bigtable call with a retryable error. Both by reading only. |
+| The leader's check of the cluster version | No test reached it for erasure deadlines or schemas. `TestLeaderRefusesDefinitionsOfVersion4UntilTheFinalization` covers creation, alteration and restore. |
+
+Reading found no fault in the expiry clock, the group of a schema change, the eviction's handovers, the admission queue, the joins, or the gateway's matching of resends. The other changes since 0.5.0 were not read again.
+
+### Not covered
+
+Changes of a table's SQL schema under faults; expiry with skewed cluster time; SQL through a gateway under faults; the changes after 74eea8e2 by reading; real power losses, data beyond memory and real machines.
 
 ## Open points of a code review
 
