@@ -100,7 +100,13 @@ func (e *jsonEncoder) writeBatch() error {
 // AppendJSONRow appends the line that Import reads as a jsonRow, without reflection.
 func AppendJSONRow(line, key []byte, cells []client.Cell) (_ []byte, err error) {
 	line = base64.StdEncoding.AppendEncode(append(line, `{"key":"`...), key)
-	line = append(line, `","cells":[`...)
+	line, err = AppendJSONCells(append(line, `",`...), cells)
+	return append(line, "}\n"...), err
+}
+
+// AppendJSONCells appends the member "cells" of an object.
+func AppendJSONCells(line []byte, cells []client.Cell) (_ []byte, err error) {
+	line = append(line, `"cells":[`...)
 	for index := range cells {
 		if index > 0 {
 			line = append(line, ',')
@@ -115,5 +121,5 @@ func AppendJSONRow(line, key []byte, cells []client.Cell) (_ []byte, err error) 
 		line = base64.StdEncoding.AppendEncode(append(line, `,"value":"`...), cell.Value)
 		line = append(line, `"}`...)
 	}
-	return append(line, "]}\n"...), nil
+	return append(line, ']'), nil
 }

@@ -2,17 +2,19 @@ package cli
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
 )
 
 // cursorSaveInterval bounds what a killed `changes` prints again.
@@ -114,95 +116,90 @@ func (f *cursorFile) saveCursor() error {
 	return nil
 }
 
-// jsonChange has the start of its range as the key of a change of several rows.
-type jsonChange struct {
-	Kind            client.ChangeKind `json:"kind"`
-	Time            string            `json:"time"`
-	Index           uint64            `json:"index,omitempty"`
-	Key             []byte            `json:"key"`
-	EndKey          []byte            `json:"end_key,omitempty"`
-	DeletesRow      bool              `json:"deletes_row,omitempty"`
-	DeletedFamilies []string          `json:"deleted_families,omitempty"`
-	DeletedColumns  []jsonColumn      `json:"deleted_columns,omitempty"`
-	Cells           []jsonCell        `json:"cells,omitempty"`
-	Families        []jsonFamily      `json:"families,omitempty"`
-}
-
 type jsonColumn struct {
 	Family    string `json:"family"`
-	Qualifier []byte `json:"qualifier"`
+	Qualifier string `json:"qualifier"`
 }
 
-type jsonCell struct {
-	jsonColumn
-	Timestamp int64  `json:"timestamp"`
-	Value     []byte `json:"value"`
-}
-
-// replaceNil makes JSON encode empty bytes as a string, not as null.
-func replaceNil(value []byte) []byte {
-	if value == nil {
-		return []byte{}
+// appendJSONChange gives a change of several rows the start of its range as the key. Only the rare
+// members use reflection.
+func appendJSONChange(line []byte, change *client.Change) (_ []byte, err error) {
+	appendMember := func(name string, isPresent bool, getValue func() any) {
+		if isPresent && err == nil {
+			var encoded []byte
+			encoded, err = json.Marshal(getValue())
+			line = fmt.Appendf(line, `,"%s":%s`, name, encoded)
+		}
 	}
-	return value
-}
-
-func formatMicroseconds(unixMicroseconds int64) string {
-	return time.UnixMicro(unixMicroseconds).UTC().Format(microsecondLayout)
-}
-
-func encodeChange(change *client.Change) jsonChange {
-	encoded := jsonChange{
-		Kind: change.Kind, Time: formatMicroseconds(change.Time), Index: change.Index, Key: change.Key, EndKey: change.Keys.End,
-		DeletesRow: change.DeletesRow, Cells: make([]jsonCell, len(change.Cells)), Families: encodeFamilies(change.Families),
+	line = append(append(append(line, `{"kind":"`...), change.Kind...), `","time":"`...)
+	line = append(appendMicroseconds(line, change.Time), '"')
+	if change.Index > 0 {
+		line = strconv.AppendUint(append(line, `,"index":`...), change.Index, 10)
 	}
-	if change.Key == nil {
-		encoded.Key = replaceNil(change.Keys.Start)
+	key := change.Key
+	if key == nil {
+		key = change.Keys.Start
 	}
-	for _, family := range change.DeletedFamilies {
-		encoded.DeletedFamilies = append(encoded.DeletedFamilies, string(family))
+	line = append(base64.StdEncoding.AppendEncode(append(line, `,"key":"`...), key), '"')
+	appendMember("end_key", len(change.Keys.End) > 0, func() any { return change.Keys.End })
+	appendMember("deletes_row", change.DeletesRow, func() any { return true })
+	appendMember("deleted_families", len(change.DeletedFamilies) > 0, func() any {
+		var names []string
+		for _, family := range change.DeletedFamilies {
+			names = append(names, string(family))
+		}
+		return names
+	})
+	appendMember("deleted_columns", len(change.DeletedColumns) > 0, func() any {
+		var columns []jsonColumn
+		for _, column := range change.DeletedColumns {
+			columns = append(columns, jsonColumn{string(column.Family), base64.StdEncoding.EncodeToString(column.Qualifier)})
+		}
+		return columns
+	})
+	appendMember("families", len(change.Families) > 0, func() any { return encodeFamilies(change.Families) })
+	if len(change.Cells) > 0 && err == nil {
+		line, err = bulk.AppendJSONCells(append(line, ','), change.Cells)
 	}
-	for _, column := range change.DeletedColumns {
-		encoded.DeletedColumns = append(encoded.DeletedColumns, jsonColumn{string(column.Family), replaceNil(column.Qualifier)})
-	}
-	for index, cell := range change.Cells {
-		encoded.Cells[index] = jsonCell{jsonColumn{string(cell.Family), replaceNil(cell.Qualifier)}, cell.Timestamp, replaceNil(cell.Value)}
-	}
-	return encoded
+	return append(line, '}'), err
 }
 
 // printChanges flushes the output, so that a cursor never passes a change that was not printed.
-func (f rowFormat) printChanges(output printer, changes []client.Change) error {
-	encoder := json.NewEncoder(output.output)
+func (f rowFormat) printChanges(output printer, changes []client.Change) (err error) {
+	var line []byte
 	for index := range changes {
 		if !*f.isJSON {
-			output.printLine("%s  %s  %s", formatMicroseconds(changes[index].Time), changes[index].Kind, f.describeChange(&changes[index]))
-		} else if err := encoder.Encode(encodeChange(&changes[index])); err != nil {
+			line = f.appendChange(line[:0], &changes[index])
+		} else if line, err = appendJSONChange(line[:0], &changes[index]); err != nil {
 			return err
 		}
+		line = append(line, '\n')
+		_, _ = output.output.Write(line) // Flush reports the error.
 	}
 	return output.output.Flush()
 }
 
-func (f rowFormat) describeChange(change *client.Change) string {
-	parts := []string{f.formatBytes(change.Key)}
+func (f rowFormat) appendChange(line []byte, change *client.Change) []byte {
+	line = append(append(append(appendMicroseconds(line, change.Time), "  "...), change.Kind...), "  "...)
 	if change.Key == nil {
-		parts[0] = describeRange(f.byteNotation, change.Keys)
+		line = append(line, describeRange(f.byteNotation, change.Keys)...)
+	} else {
+		line = f.appendBytes(line, change.Key)
 	}
 	if change.DeletesRow && change.Kind == client.ChangePut {
-		parts = append(parts, "-*")
+		line = append(line, "  -*"...)
 	}
 	for _, family := range change.DeletedFamilies {
-		parts = append(parts, "-"+escapeText(string(family)))
+		line = appendEscaped(append(line, "  -"...), family)
 	}
 	for _, column := range change.DeletedColumns {
-		parts = append(parts, "-"+escapeText(string(column.Family))+":"+f.formatBytes(column.Qualifier))
+		line = f.appendColumn(append(line, "  -"...), column)
 	}
 	for _, cell := range change.Cells {
-		parts = append(parts, escapeText(string(cell.Family))+":"+f.formatBytes(cell.Qualifier)+"="+f.formatBytes(cell.Value))
+		line = f.appendBytes(append(f.appendColumn(append(line, "  "...), cell.GetColumn()), '='), cell.Value)
 	}
 	for _, family := range change.Families {
-		parts = append(parts, describeFamily(family))
+		line = append(append(line, "  "...), describeFamily(family)...)
 	}
-	return strings.Join(parts, "  ")
+	return line
 }

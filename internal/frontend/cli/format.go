@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -85,14 +87,34 @@ func (n *byteNotation) parseBytes(subject, text string) ([]byte, error) {
 }
 
 // formatBytes returns value as one unambiguous, printable word.
-func (n *byteNotation) formatBytes(value []byte) string {
-	text := string(value)
+func (n *byteNotation) formatBytes(value []byte) string { return string(n.appendBytes(nil, value)) }
+
+func (n *byteNotation) appendBytes(text, value []byte) []byte {
 	switch {
-	case n.isHex && text != "":
-		return hex.EncodeToString(value)
-	case text == "" || strings.ContainsAny(text, ` "`):
-		return strconv.Quote(text)
+	case n.isHex && len(value) > 0:
+		return hex.AppendEncode(text, value)
+	case len(value) == 0 || bytes.ContainsAny(value, ` "`):
+		return appendQuoted(text, value)
 	default:
-		return escapeText(text)
+		return appendEscaped(text, value)
 	}
+}
+
+// isPlainText reports whether value is printable ASCII without a character that a quoted text escapes.
+func isPlainText(value []byte) bool {
+	return !slices.ContainsFunc(value, func(b byte) bool { return b < ' ' || b > '~' || b == '"' || b == '\\' })
+}
+
+func appendQuoted(text, value []byte) []byte {
+	if isPlainText(value) {
+		return append(append(append(text, '"'), value...), '"')
+	}
+	return strconv.AppendQuote(text, string(value))
+}
+
+func appendEscaped(text, value []byte) []byte {
+	if isPlainText(value) {
+		return append(text, value...)
+	}
+	return append(text, escapeText(string(value))...)
 }

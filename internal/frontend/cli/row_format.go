@@ -14,7 +14,16 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
-const microsecondLayout = "2006-01-02T15:04:05.000000Z"
+// appendMicroseconds appends a time such as 2006-01-02T15:04:05.000000Z. Package time has a fast path
+// only for the layouts of RFC 3339, which omit trailing zeros.
+func appendMicroseconds(text []byte, unixMicroseconds int64) []byte {
+	instant := time.UnixMicro(unixMicroseconds).UTC()
+	text = instant.AppendFormat(text, time.RFC3339)
+	pointIndex := len(text) - len("Z")
+	text = strconv.AppendInt(text[:pointIndex], int64(1e6+instant.Nanosecond()/1e3), 10)
+	text[pointIndex] = '.'
+	return append(text, 'Z')
+}
 
 // rowFormat prints rows as text or as JSON lines.
 type rowFormat struct {
@@ -40,18 +49,23 @@ func (f rowFormat) bindTable(run *invocation, tableName string) rowFormat {
 	return f
 }
 
-// formatValue returns the integer of an aggregate family in decimal, unless the notation is hexadecimal.
-func (f rowFormat) formatValue(cell client.Cell) (string, error) {
+// appendValue appends the integer of an aggregate family in decimal, unless the notation is hexadecimal.
+func (f rowFormat) appendValue(text []byte, cell client.Cell) ([]byte, error) {
 	if len(cell.Value) != 8 || f.isHex {
-		return f.formatBytes(cell.Value), nil
+		return f.appendBytes(text, cell.Value), nil
 	}
 	families, err := f.listFamilies()
 	if slices.ContainsFunc(families, func(family client.Family) bool {
 		return family.Name == string(cell.Family) && family.Aggregator != client.AggregatorNone
 	}) {
-		return strconv.FormatInt(int64(binary.BigEndian.Uint64(cell.Value)), 10), nil
+		return strconv.AppendInt(text, int64(binary.BigEndian.Uint64(cell.Value)), 10), nil
 	}
-	return f.formatBytes(cell.Value), err
+	return f.appendBytes(text, cell.Value), err
+}
+
+// appendColumn appends FAMILY:QUALIFIER.
+func (f rowFormat) appendColumn(text []byte, column client.Column) []byte {
+	return f.appendBytes(append(appendEscaped(text, column.Family), ':'), column.Qualifier)
 }
 
 func (f rowFormat) printRow(output printer, row client.Row) error {
@@ -65,21 +79,18 @@ func (f rowFormat) printRow(output printer, row client.Row) error {
 		}
 		return err
 	}
-	text := append(append(output.output.AvailableBuffer(), f.formatBytes(row.Key)...), '\n')
-	var timeText []byte
+	text := append(f.appendBytes(output.output.AvailableBuffer(), row.Key), '\n')
+	timeText := make([]byte, 0, 32)
 	for index, cell := range row.Cells {
 		// Formatting a time costs more than the rest of a cell, and most cells share theirs.
 		if index == 0 || cell.Timestamp != row.Cells[index-1].Timestamp {
-			timeText = time.UnixMicro(cell.Timestamp).UTC().AppendFormat(timeText[:0], microsecondLayout)
+			timeText = appendMicroseconds(timeText[:0], cell.Timestamp)
 		}
-		value, err := f.formatValue(cell)
-		if err != nil {
+		var err error
+		if text, err = f.appendValue(append(f.appendColumn(append(text, "  "...), cell.GetColumn()), '='), cell); err != nil {
 			return err
 		}
-		for _, part := range [...]string{"  ", escapeText(string(cell.Family)), ":", f.formatBytes(cell.Qualifier), "=", value, "  @"} {
-			text = append(text, part...)
-		}
-		text = append(append(text, timeText...), '\n')
+		text = append(append(append(text, "  @"...), timeText...), '\n')
 	}
 	_, err := output.output.Write(text)
 	return err
