@@ -100,8 +100,12 @@ func decodeBytea(text string) (content string, isEncoded bool) {
 	return string(decoded), err == nil
 }
 
-// appendTypedValue appends the stored bytes of a field. It converts only a binary column, and a time that the schema would not read.
+// appendTypedValue appends the stored bytes of a field. It converts only a binary column, and a time or an integer that the schema would not read.
 func (m *recordMapper) appendTypedValue(buffer []byte, column *schema.Column, text string) ([]byte, error) {
+	if column != nil && column.Type == schema.TypeBigint {
+		// Pandas writes 12.0 in a column with a missing value. 12.000 may be thousands.
+		text = strings.TrimSuffix(text, ".0")
+	}
 	if column == nil || !column.IsBinary && column.Type != schema.TypeTimestamp {
 		return append(buffer, text...), nil
 	}

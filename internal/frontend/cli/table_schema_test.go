@@ -34,12 +34,13 @@ func checkSchemaCommands(t *testing.T) {
 	require.Contains(t, definition, `"family":"m"`)
 	requireFailure(t, "table alter typed --drop-family m --yes", `needs the family "m"`)
 
-	input := strings.NewReplacer("Total kWh", "total_kwh", "2025-10-26T07:00:00.5Z", "2025-10-26 08:00:00.5").Replace(typedHeader + typedRows)
+	input := strings.NewReplacer("Total kWh", "total_kwh", "2025-10-26T07:00:00.5Z", "2025-10-26 08:00:00.5", ",7,", ",7.0,").Replace(typedHeader + typedRows)
 	requireSuccess(t, "import typed --time-zone Europe/Berlin "+writeTemporaryFile(t, input))
 	require.Equal(t, typedHeader+typedRows, requireSuccess(t, "export typed --format csv"))
 	for line, expectedMessage := range map[string]string{
 		"a,1,1700000000,NaN,1": `row "a#1#1700000000" has the value "NaN" in column "kwh"`, "a,1,1700000000,1,1.5": `pulses "1.5" is not an integer`,
 		"a,042,1700000000,1,1": `key "a#042#1700000000" does not fit`, "a#1,1,1700000000,1,1": `has the separator "#"`,
+		"a,1,1700000000,1,1.000": `pulses "1.000" is not an integer`,
 	} {
 		requireFailure(t, "import typed "+writeTemporaryFile(t, "site,meter,time,kwh,pulses\n"+line), expectedMessage)
 	}
