@@ -24,6 +24,8 @@ const (
 	firstPollDelay  = 3 * time.Second
 	minRenewalDelay = 50 * time.Millisecond
 	maxRenewalDelay = time.Second
+	// fencedProbeTimeout lets the connection to a failed server end before maxRenewalDelay.
+	fencedProbeTimeout = 450 * time.Millisecond
 )
 
 var errNoPollServer = errors.New("no server answers a probe")
@@ -258,8 +260,8 @@ func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpda
 // If the server has returned meanwhile, a connection without progress may still lead to the failed process.
 func (p *poller) scheduleDisconnect(serverID uint64, connection *rpc.Client) {
 	progress := connection.GetProgress()
-	time.AfterFunc(drawRenewalDelay()/2+minRenewalDelay/2, func() {
-		if !connection.IsConnected() || probeServer(p.router.ctx, connection, maxRenewalDelay/2) == nil {
+	time.AfterFunc(minRenewalDelay+rand.N(maxRenewalDelay/2-minRenewalDelay), func() {
+		if !connection.IsConnected() || probeServer(p.router.ctx, connection, fencedProbeTimeout) == nil {
 			return
 		}
 		if server := p.router.cache.Load().servers[serverID]; !server.isLive || server.connection != connection || connection.GetProgress() == progress {
