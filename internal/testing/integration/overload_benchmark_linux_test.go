@@ -57,7 +57,7 @@ func BenchmarkOverload(b *testing.B) {
 	cores, ownPID := listAllowedCores(b), strconv.Itoa(os.Getpid())
 	defer pinProcess(b, ownPID, cores...)
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	for _, kind := range []string{"get", "put", "multi_get", "batch", "scan", "count", "aggregate", "gateway_get", "gateway_frames", "gateway_batch", "gateway_scan"} {
+	for _, kind := range []string{"get", "put", "multi_get", "batch", "scan", "count", "aggregate", "gateway_get", "gateway_frames", "gateway_put_frames", "gateway_batch", "gateway_scan"} {
 		b.Run(kind, func(b *testing.B) {
 			pinProcess(b, ownPID, cores[:min(len(cores), cmp.Or(*overloadCoreCount, 4))]...) // The nodes get that many processors.
 			f := newFixture(b, localcluster.Options{ServerCount: 3, Gateway: strings.HasPrefix(kind, "gateway")})

@@ -96,7 +96,9 @@ func (f *fixture) newOverloadCall(kind string, tables []*client.Table) startCall
 			})
 		}
 	case "gateway_frames":
-		return f.newFrameCall()
+		return f.newFrameCall((*frameCaller).startGet)
+	case "gateway_put_frames":
+		return f.newFrameCall(func(c *frameCaller, ctx context.Context, onDone func(error)) { c.startPut(ctx, checker, onDone) })
 	case "batch":
 		return runOnGoroutine(func(ctx context.Context, clientIndex int) error {
 			keys, mutations := make([][]byte, overloadBatchSize), make([]*client.Mutation, overloadBatchSize)

@@ -18,18 +18,28 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/testing/cookiecall"
 )
 
 // The default is the size of the pool of Google's Go client.
 var frameConnectionCount = flag.Int("overload-connections", 4, "connections of BenchmarkOverload/gateway_frames, at most -overload-clients")
 
-// frameCaller sends gets to a gateway as Google's Go client does, with a queue that has no limit. That client costs
+const resourceName = "projects/project/instances/instance/tables/" + tableName
+
+var frameFeatures = func() string {
+	fields, _ := metadata.FromOutgoingContext(new(cookiecall.Cookies).AddHeaders(context.Background()))
+	return fields.Get("bigtable-features")[0]
+}()
+
+// frameCaller sends calls to a gateway as Google's Go client does, with a queue that has no limit. That client costs
 // several times what the gateway does, so a few cores of it cannot overload one.
 type frameCaller struct {
+	address       string
 	mutex         sync.Mutex
 	output, block bytes.Buffer
 	framer        *http2.Framer
@@ -40,18 +50,18 @@ type frameCaller struct {
 }
 
 type frameCall struct {
-	ctx       context.Context
-	cellCount int
-	onDone    func(error)
+	ctx                          context.Context
+	cellCount, expectedCellCount int
+	onDone                       func(error)
 }
 
-func (f *fixture) newFrameCall() startCall {
+func (f *fixture) newFrameCall(start func(*frameCaller, context.Context, func(error))) startCall {
 	callers := make([]*frameCaller, *frameConnectionCount)
 	for index := range callers {
 		socket, err := net.Dial("tcp", f.GetGatewayAddress())
 		require.NoError(f.t, err)
 		f.t.Cleanup(func() { socket.Close() })
-		c := &frameCaller{calls: map[uint32]*frameCall{}, hasOutput: make(chan struct{}, 1), lastStreamID: math.MaxUint32}
+		c := &frameCaller{address: f.GetGatewayAddress(), calls: map[uint32]*frameCall{}, hasOutput: make(chan struct{}, 1), lastStreamID: math.MaxUint32}
 		c.framer, c.encoder, callers[index] = http2.NewFramer(&c.output, bufio.NewReaderSize(socket, 64<<10)), hpack.NewEncoder(&c.block), c
 		c.framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 		c.output.WriteString(http2.ClientPreface)
@@ -61,7 +71,7 @@ func (f *fixture) newFrameCall() startCall {
 		go c.readReplies()
 	}
 	return func(ctx context.Context, clientIndex int, onDone func(error)) {
-		callers[clientIndex%len(callers)].startGet(ctx, onDone)
+		start(callers[clientIndex%len(callers)], ctx, onDone)
 	}
 }
 
@@ -74,13 +84,31 @@ func (c *frameCaller) writeFrames(addFrames func() error) {
 }
 
 func (c *frameCaller) startGet(ctx context.Context, onDone func(error)) {
-	const resourceName = "projects/project/instances/instance/tables/" + tableName
-	request, _ := proto.Marshal(&bigtablepb.ReadRowsRequest{TableName: resourceName, Rows: &bigtablepb.RowSet{RowKeys: [][]byte{drawStoredKey()}}, RowsLimit: 1})
+	request := &bigtablepb.ReadRowsRequest{TableName: resourceName, Rows: &bigtablepb.RowSet{RowKeys: [][]byte{drawStoredKey()}}, RowsLimit: 1}
+	c.startCall(&frameCall{ctx: ctx, expectedCellCount: len(qualifiers) + 1, onDone: onDone}, bigtablepb.Bigtable_ReadRows_FullMethodName, request)
+}
+
+// startPut sends a server timestamp, with which the Go client needs no cookie. Each failure counts as an unknown outcome.
+func (c *frameCaller) startPut(ctx context.Context, checker *writeChecker, onDone func(error)) {
+	key := checker.issueKey()
+	cell := &bigtablepb.Mutation_SetCell{FamilyName: family, ColumnQualifier: []byte("v"), TimestampMicros: -1, Value: key}
+	request := &bigtablepb.MutateRowRequest{TableName: resourceName, RowKey: key, Mutations: []*bigtablepb.Mutation{{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: cell}}}}
+	c.startCall(&frameCall{ctx: ctx, onDone: func(err error) {
+		if err == nil {
+			checker.recordOutcome(key, nil)
+		}
+		onDone(err)
+	}}, bigtablepb.Bigtable_MutateRow_FullMethodName, request)
+}
+
+func (c *frameCaller) startCall(call *frameCall, fullMethodName string, message proto.Message) {
+	request, _ := proto.Marshal(message)
 	fields := []string{
-		":method", "POST", ":scheme", "http", ":path", bigtablepb.Bigtable_ReadRows_FullMethodName, ":authority", "gateway", "content-type", "application/grpc",
+		":method", "POST", ":scheme", "http", ":path", fullMethodName, ":authority", c.address, "content-type", "application/grpc",
 		"user-agent", "grpc-go/1.85.0", "te", "trailers", "google-cloud-resource-prefix", resourceName, "x-goog-request-params", resourceName,
+		"bigtable-features", frameFeatures,
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
 		fields = append(fields, "grpc-timeout", fmt.Sprint(max(time.Until(deadline).Microseconds(), 1), "u"))
 	}
 	c.writeFrames(func() error {
@@ -88,7 +116,7 @@ func (c *frameCaller) startGet(ctx context.Context, onDone func(error)) {
 			_ = c.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
 		c.lastStreamID += 2
-		c.calls[c.lastStreamID] = &frameCall{ctx: ctx, onDone: onDone}
+		c.calls[c.lastStreamID] = call
 		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: c.lastStreamID, BlockFragment: c.block.Next(c.block.Len()), EndHeaders: true})
 		return c.framer.WriteData(c.lastStreamID, true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...))
 	})
@@ -148,7 +176,7 @@ func (c *frameCaller) finishCall(streamID uint32, call *frameCall, isSuccess boo
 	delete(c.calls, streamID)
 	c.mutex.Unlock()
 	if isSuccess {
-		call.onDone(checkCount(call.cellCount, len(qualifiers)+1, call.ctx.Err()))
+		call.onDone(checkCount(call.cellCount, call.expectedCellCount, call.ctx.Err()))
 	} else {
 		call.onDone(io.ErrUnexpectedEOF)
 	}
