@@ -23,6 +23,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -31,8 +32,7 @@ import (
 // has the same ids, whatever the proxy, the gateway or the order (journal/bigtable-cookies.md).
 
 const (
-	// cookieHeader has the prefix that the clients repeat. Gateways of different releases share its format.
-	cookieHeader   = "x-goog-cbt-cookie-regiondb"
+	cookieHeader   = pingconn.CookieHeader
 	featuresHeader = "bigtable-features"
 	// A client repeats an attempt that failed temporarily after minRetryDelay to twice that.
 	minRetryDelay = 250 * time.Millisecond

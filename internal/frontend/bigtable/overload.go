@@ -2,6 +2,8 @@ package bigtable
 
 import (
 	"cmp"
+	"errors"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +16,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
-// Google's clients queue calls without limit, and retry Unavailable. So a lasting overload refuses reads at their
-// headers, with a code that they do not retry. See journal/goodput.md.
+// Google's clients queue calls without limit, and retry Unavailable. So a lasting overload refuses reads and single-row
+// writes at their headers, with a code that they do not retry. See journal/gateway-shedding.md.
 
 const (
 	// maxCallCount bounds the calls in progress. Further ones get errTooManyCalls.
@@ -28,63 +30,106 @@ const (
 	maxSheddingDelay = 250 * time.Millisecond
 	// overloadMemory is how long a full gateway or a late read counts as evidence of overload.
 	overloadMemory = 2 * time.Second
+	// writeSheddingDelay is the time in which shedding reads may end the overload.
+	writeSheddingDelay = time.Second
 )
 
 var (
 	errTooManyCalls     = status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
-	tooManyCallsRefusal = pingconn.NewRefusal(codes.Unavailable, status.Convert(errTooManyCalls).Message())
-	shedReadRefusal     = pingconn.NewRefusal(codes.ResourceExhausted, "the gateway is overloaded")
+	tooManyCallsRefusal = newRefusal(errTooManyCalls)
+	shedReadRefusal     = newRefusal(status.Error(codes.ResourceExhausted, "the gateway is overloaded"))
+	// The headers of a write do not show whether an earlier attempt has applied.
+	shedWriteRefusal = newRefusal(markOutcomeUnknown(errors.New("the gateway is overloaded")))
 )
 
-// readShedder decides which reads to refuse.
-type readShedder struct {
+type refusal struct {
+	code    codes.Code
+	encoded pingconn.Refusal
+}
+
+func newRefusal(err error) refusal {
+	converted := convertError(err)
+	return refusal{converted.Code(), pingconn.NewRefusal(converted.Code(), converted.Message())}
+}
+
+// overloadControl decides which calls to refuse.
+type overloadControl struct {
 	// callCount is the number of calls in progress.
 	callCount, successCount atomic.Int64
 
-	startTime time.Time
-	mutex     sync.Mutex
-	// These are offsets from startTime, until which the gateway counts as full, sheds, and has late reads.
-	fullEnd, sheddingEnd, lateEnd time.Duration
+	mutex         sync.Mutex
+	reads, writes shedder
+	// Calls have met the conditions for shedding reads from overloadStart to overloadEnd.
+	overloadStart, overloadEnd time.Time
+}
+
+// shedder is the evidence of overload for one kind of call.
+type shedder struct {
+	// Until these times the gateway counts as full, sheds, and has late calls.
+	fullEnd, sheddingEnd, lateEnd time.Time
 	// fullSuccessCount is successCount when it became full.
 	fullSuccessCount int64
 }
 
-// checkCall is a pingconn.CheckCall. It leaves a write to admitCall, because its status depends on its earlier attempts.
+// load is what a call finds at its arrival.
+type load struct {
+	callCount, successCount int64
+	readDelay, timeout      time.Duration
+}
+
+// checkCall is a pingconn.CheckCall. An attempt with a cookie has begun, and passes.
 func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
-	callCount := max(call.OpenCallCount, s.callCount.Load()) // A handler can outlast its stream.
-	switch {
-	case call.FullMethodName != bigtablepb.Bigtable_ReadRows_FullMethodName:
+	isRead := call.FullMethodName == bigtablepb.Bigtable_ReadRows_FullMethodName
+	if !isRead && (call.FullMethodName != bigtablepb.Bigtable_MutateRow_FullMethodName || call.HasCookie) {
 		return nil
-	case s.shouldShed(callCount, call.ReadDelay, cmp.Or(call.Timeout, client.DefaultTimeout)):
-		s.callDurations.WithLabelValues("ReadRows", codes.ResourceExhausted.String()).Observe(0)
-		return shedReadRefusal
-	case callCount >= maxCallCount:
-		s.callDurations.WithLabelValues("ReadRows", codes.Unavailable.String()).Observe(0)
-		return tooManyCallsRefusal
+	}
+	// A handler can outlast its stream.
+	current := load{max(call.OpenCallCount, s.callCount.Load()), s.successCount.Load(), call.ReadDelay, cmp.Or(call.Timeout, client.DefaultTimeout)}
+	var refusal refusal
+	switch isShed := s.shouldShed(current, isRead); {
+	case isShed && isRead:
+		refusal = shedReadRefusal
+	case isShed:
+		refusal = shedWriteRefusal
+	case current.callCount >= maxCallCount:
+		refusal = tooManyCallsRefusal
 	default:
 		return nil
 	}
+	s.callDurations.WithLabelValues(path.Base(call.FullMethodName), refusal.code.String()).Observe(0)
+	return refusal.encoded
 }
 
-func (r *readShedder) shouldShed(callCount int64, readDelay, timeout time.Duration) bool {
-	isLate := readDelay > timeout/2
-	if callCount < maxSheddingCallCount && !isLate && readDelay <= maxSheddingDelay {
+// shouldShed considers a write only once the overload has lasted for writeSheddingDelay. It needs evidence of its own from then on.
+func (c *overloadControl) shouldShed(current load, isRead bool) bool {
+	if current.callCount < maxSheddingCallCount && current.readDelay <= min(current.timeout/2, maxSheddingDelay) {
 		return false
 	}
-	now := time.Since(r.startTime)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if isLate || readDelay > maxSheddingDelay && now < r.lateEnd {
-		r.lateEnd = now + overloadMemory
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if !c.reads.shouldShed(current, now) {
+		return false
+	}
+	if now.Sub(c.overloadEnd) > overloadMemory {
+		c.overloadStart = now
+	}
+	c.overloadEnd = now
+	return isRead || now.Sub(c.overloadStart) >= writeSheddingDelay && c.writes.shouldShed(current, now)
+}
+
+func (s *shedder) shouldShed(current load, now time.Time) bool {
+	if current.readDelay > current.timeout/2 || current.readDelay > maxSheddingDelay && now.Before(s.lateEnd) {
+		s.lateEnd = now.Add(overloadMemory)
 		return true
 	}
-	if callCount >= fullCallCount {
-		if now >= r.fullEnd {
-			r.fullSuccessCount = r.successCount.Load()
+	if current.callCount >= fullCallCount {
+		if !now.Before(s.fullEnd) && !now.Before(s.sheddingEnd.Add(overloadMemory)) {
+			s.fullSuccessCount = current.successCount
 		}
-		if r.fullEnd = max(r.fullEnd, now+overloadMemory); r.successCount.Load()-r.fullSuccessCount >= minTurnoverCount {
-			r.sheddingEnd, r.fullEnd = now+sheddingDuration, now+sheddingDuration+overloadMemory
+		if s.fullEnd = now.Add(overloadMemory); current.successCount-s.fullSuccessCount >= minTurnoverCount {
+			s.sheddingEnd = now.Add(sheddingDuration)
 		}
 	}
-	return callCount >= maxSheddingCallCount && now < r.sheddingEnd
+	return current.callCount >= maxSheddingCallCount && now.Before(s.sheddingEnd)
 }

@@ -8,6 +8,9 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 func TestOnlyALastingOverloadShedsReads(t *testing.T) {
@@ -37,12 +40,44 @@ func TestOnlyALastingOverloadShedsReads(t *testing.T) {
 
 func TestReadIsShedAfterHalfOfItsTimeoutInTheSocket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shedder := readShedder{startTime: time.Now()}
-		require.False(t, shedder.shouldShed(0, time.Second, 2*time.Second))
-		require.True(t, shedder.shouldShed(0, time.Second+1, 2*time.Second))
-		require.True(t, shedder.shouldShed(0, maxSheddingDelay+1, 2*time.Second))
-		require.False(t, shedder.shouldShed(0, maxSheddingDelay, 2*time.Second))
+		var control overloadControl
+		shouldShed := func(readDelay time.Duration) bool {
+			return control.shouldShed(load{readDelay: readDelay, timeout: 2 * time.Second}, true)
+		}
+		require.False(t, shouldShed(time.Second))
+		require.True(t, shouldShed(time.Second+1))
+		require.True(t, shouldShed(maxSheddingDelay+1))
+		require.False(t, shouldShed(maxSheddingDelay))
 		time.Sleep(overloadMemory)
-		require.False(t, shedder.shouldShed(0, time.Second, 2*time.Second))
+		require.False(t, shouldShed(time.Second))
+	})
+}
+
+func TestWritesAreShedOnlyIfSheddingReadsLeavesTheOverload(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const timeout = 2 * time.Second
+		write := pingconn.Call{FullMethodName: bigtablepb.Bigtable_MutateRow_FullMethodName, Timeout: timeout, ReadDelay: timeout}
+		require.Nil(t, f.adapter.checkCall(write))
+		time.Sleep(writeSheddingDelay)
+		write.ReadDelay = timeout / 2
+		require.Nil(t, f.adapter.checkCall(write))
+		write.ReadDelay = timeout
+		require.Equal(t, shedWriteRefusal.encoded, f.adapter.checkCall(write))
+		time.Sleep(overloadMemory + 1)
+		require.Nil(t, f.adapter.checkCall(write))
+	})
+}
+
+func TestShedWriteHasAnUnknownOutcomeAndAnAttemptWithACookiePasses(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.adapter.callCount.Store(fullCallCount)
+		for range 2 { // The first round is evidence for reads, and the second for writes.
+			time.Sleep(writeSheddingDelay)
+			require.NoError(t, f.mutateRow(t.Context(), "k1", putText))
+			f.adapter.successCount.Add(minTurnoverCount)
+			requireStatus(t, codes.ResourceExhausted, "overloaded", getError(receiveAll(f.data.ReadRows(t.Context(), &bigtablepb.ReadRowsRequest{TableName: tableName}))))
+		}
+		requireStatus(t, codes.Unknown, "the gateway is overloaded", f.mutateRow(t.Context(), "k2", putText))
+		requireStatus(t, codes.Unknown, "expected a value from a gateway", f.mutateRow(metadata.AppendToOutgoingContext(t.Context(), cookieHeader, "x"), "k2", putText))
 	})
 }

@@ -90,7 +90,7 @@ type Server struct {
 	bulkLimiter        processors.Limiter
 	// writeTimes maps a writerKey to the time.Time of its last applied write with a cookie.
 	writeTimes sync.Map
-	readShedder
+	overloadControl
 	registry      *prometheus.Registry
 	callDurations *prometheus.HistogramVec
 }
@@ -126,7 +126,6 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 		return nil, fmt.Errorf("open the state directory: %w", err)
 	}
 	s.budget = cmp.Or(config.Budget, admission.NewBudget(defaultBudgetBytes))
-	s.startTime = time.Now()
 	s.registerMetrics()
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopFollowing = cancel

@@ -38,9 +38,14 @@ func init() {
 			"frontend/bigtable/pingconn", "ServedCallsKeepTheirHeaders",
 		},
 		{
-			"overload: a gateway refuses no write at its headers",
-			"frontend/bigtable/overload.go", "case call.FullMethodName != bigtablepb.Bigtable_ReadRows_FullMethodName:", "case call.FullMethodName == bigtablepb.Bigtable_PingAndWarm_FullMethodName:",
-			"frontend/bigtable", "OnlyALastingOverload",
+			"overload: a shed write has an unknown outcome",
+			"frontend/bigtable/overload.go", "case isShed && isRead:", "case isShed && len(call.FullMethodName) > 0:",
+			"frontend/bigtable", "ShedWriteHasAnUnknownOutcome",
+		},
+		{
+			"overload: an attempt with a cookie is not refused at its headers",
+			"frontend/bigtable/overload.go", " || call.HasCookie", "",
+			"frontend/bigtable", "ShedWriteHasAnUnknownOutcome",
 		},
 		{
 			"overload: a batch keeps no turn while another server stalls",

@@ -53,9 +53,14 @@ type refusedCall struct {
 	refusal  Refusal
 }
 
+// CookieHeader has the prefix that Google's clients repeat. Gateways of different releases share its format.
+const CookieHeader = "x-goog-cbt-cookie-regiondb"
+
 // Call describes a call whose headers have arrived.
 type Call struct {
 	FullMethodName string
+	// HasCookie is set if a header has the name CookieHeader.
+	HasCookie bool
 	// Timeout is zero without a deadline. ReadDelay is a lower bound of the time for which the call has waited to be read.
 	Timeout, ReadDelay time.Duration
 	// OpenCallCount counts the server's other calls that have no status yet.
@@ -90,6 +95,8 @@ func newCallFilter(checkCall CheckCall, openCallCount *atomic.Int64) *callFilter
 	f.decoder = hpack.NewDecoder(headerTableBytes, func(field hpack.HeaderField) {
 		if field.Name == ":path" {
 			f.call.FullMethodName = field.Value
+		} else if field.Name == CookieHeader {
+			f.call.HasCookie = true
 		} else if last := len(field.Value) - 1; field.Name == "grpc-timeout" && last > 0 {
 			count, _ := strconv.ParseUint(field.Value[:last], 10, 32)
 			f.call.Timeout = time.Duration(min(float64(count)*float64(timeoutUnits[field.Value[last]]), 1<<62))
