@@ -65,9 +65,11 @@ func (s *Server) countRefusal() {
 
 // getSaturationReport tells the balancer and the status how close the server is to its capacity.
 func (s *Server) getSaturationReport() *pb.SaturationReport {
+	// Thousands of clients each have too few calls in the sockets to notice a backlog.
+	queueDelay := max(s.saturation.getQueueDelay(), s.clientServer.GetReadDelay())
 	report := &pb.SaturationReport{
 		UptimeMicroseconds:     clock.GetUptime().Microseconds(),
-		QueueDelayMicroseconds: uint64(s.saturation.getQueueDelay().Microseconds()),
+		QueueDelayMicroseconds: uint64(queueDelay.Microseconds()),
 		RefusalCount:           s.saturation.refusalCount.Load(),
 	}
 	if s.config.GetCPUTime != nil {

@@ -129,6 +129,16 @@ func TestSmallMachineIsRelieved(t *testing.T) {
 	})
 }
 
+func TestSlowMachineIsRelievedAlthoughItsServerGetsAThirdOfTheProcessors(t *testing.T) {
+	runSeeds(t, []int{12, 60}, func(t *testing.T, s *simulation) {
+		s.addTable(1, 50*len(s.servers), 0.65*s.getCapacity(), 0.2)
+		s.capacities[1], s.foreignShare = serverCapacity/2, 0.65
+		s.runFor(reliefDuration)
+		require.Less(t, s.getMaxDemand(), 1.0)
+		s.runUntilRest(2*restPassCount, restPassCount)
+	})
+}
+
 func TestBalancerIgnoresHarmlessLoads(t *testing.T) {
 	runSeeds(t, []int{4, 6, 60}, func(t *testing.T, s *simulation) {
 		// The main job's meters are in random order, so its regions are less skewed than they are.

@@ -116,7 +116,7 @@ func (b *balancePass) measureLoads() {
 		isLastinglyBusy := b.trackBusyPeriod(server, servedRate/float64(len(b.servers)))
 		// If most servers queue, the cluster lacks capacity, and moves would only take more of it.
 		server.isSaturated = 2*saturatedCount <= len(b.servers) && sustainedRate > max(minExcessRate, minSustainedShare*server.rate) &&
-			(sustainedRate > getSaturatedFactor(server.Saturation)*peakMean || isLastinglyBusy) && !b.isSaturationOutdated(server)
+			(sustainedRate > getSaturatedFactor(server.Saturation, meanUtilization)*peakMean || isLastinglyBusy) && !b.isSaturationOutdated(server)
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
 		if server.isSaturated && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization && !isLastinglyBusy) {
@@ -161,10 +161,12 @@ func (b *balancePass) trackBusyPeriod(server *balanceServer, meanRate float64) b
 }
 
 // getSaturatedFactor returns the multiple of the mean rate above which requests explain saturation.
-func getSaturatedFactor(saturation Saturation) float64 {
+func getSaturatedFactor(saturation Saturation, meanUtilization float64) float64 {
 	switch isBusy := saturation.Utilization > busyUtilization; {
 	case isBusy && saturation.IsQueueing: // It may be a smaller machine.
 		return 0
+	case saturation.IsQueueing && saturation.Utilization > busyRateFactor*meanUtilization && saturation.Utilization*saturation.ProcessorCount > idleCoreCount:
+		return 0 // The network stack and the hypervisor may have the rest of its processors.
 	case saturation.IsQueueing:
 		return queueingRateFactor
 	case isBusy:

@@ -43,6 +43,8 @@ type simulation struct {
 	// capacities overrides serverCapacity by server id. isLegacy omits the saturation, as release 0.5.0 does.
 	capacities map[uint64]float64
 	isLegacy   bool
+	// foreignShare of each machine's processor time is spent outside its server's process.
+	foreignShare float64
 
 	balancer             planning.Balancer
 	utilizations         map[uint64][2]float64
@@ -133,6 +135,8 @@ func (s *simulation) buildInput() (*planning.Planner, planning.BalanceInput) {
 		s.utilizations[server.Id] = windows
 		if !s.isLegacy {
 			server.Saturation = planning.Saturation{Utilization: min(windows[0], windows[1], 1), PeakUtilization: min(max(windows[0], windows[1]), 1), ProcessorCount: 4, IsQueueing: min(windows[0], windows[1]) > 1}
+			server.Saturation.Utilization *= 1 - s.foreignShare
+			server.Saturation.PeakUtilization *= 1 - s.foreignShare
 		}
 	}
 	for _, region := range s.regions {

@@ -5,8 +5,11 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
 const (
@@ -31,6 +34,8 @@ const (
 type fairScheduler struct {
 	yieldingBytes *semaphore.Weighted
 	waitingCount  atomic.Int64
+	// lastWait is the time.Duration for which the latest quantum has waited.
+	lastWait atomic.Int64
 }
 
 func newFairScheduler() *fairScheduler {
@@ -45,10 +50,21 @@ func (f *fairScheduler) shouldYield() bool {
 func (f *fairScheduler) waitForQuantum(expectedBytes int) {
 	weight := int64(quantumOverheadBytes + min(expectedBytes, quantumBytes))
 	f.waitingCount.Add(1)
+	startTime := time.Now()
 	_ = f.yieldingBytes.Acquire(context.Background(), weight) // fails only with its context
 	runtime.Gosched()
+	f.lastWait.Store(int64(time.Since(startTime)))
 	f.yieldingBytes.Release(weight)
 	f.waitingCount.Add(-1)
+}
+
+// GetReadDelay returns a lower bound of how long the requests of a fair server now wait in their sockets.
+func (s *Server) GetReadDelay() time.Duration {
+	delay := transport.GetLoopDelay()
+	if s.scheduler.waitingCount.Load() > 0 {
+		delay = max(delay, time.Duration(s.scheduler.lastWait.Load()))
+	}
+	return delay
 }
 
 // WaitForQuantum precedes work for a detached call of a fair server that may have been

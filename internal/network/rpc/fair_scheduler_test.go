@@ -145,3 +145,21 @@ func TestQueuedBulkFramesDelayNoLaterRequestOfTheirConnection(t *testing.T) {
 		require.True(t, isGetHandled.Load())
 	})
 }
+
+func TestReadDelayLastsAsLongAsTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(defaultBudgetBytes))
+		scheduler := server.scheduler
+		require.True(t, scheduler.yieldingBytes.TryAcquire(passBytes))
+		for _, expectedBytes := range []int{0, quantumBytes} {
+			go scheduler.waitForQuantum(expectedBytes)
+			time.Sleep(time.Second)
+		}
+		scheduler.yieldingBytes.Release(quantumOverheadBytes)
+		synctest.Wait()
+		require.Equal(t, 2*time.Second, server.GetReadDelay())
+		scheduler.yieldingBytes.Release(passBytes - quantumOverheadBytes)
+		synctest.Wait()
+		require.Zero(t, server.GetReadDelay())
+	})
+}

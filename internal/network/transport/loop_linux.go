@@ -77,6 +77,22 @@ func getProcessLoop() (_ *eventLoop, err error) {
 	return processLoop.loop, err
 }
 
+// GetLoopDelay returns how long the next connection of the process's event loop has been ready.
+func GetLoopDelay() time.Duration {
+	processLoop.mutex.Lock()
+	l := processLoop.loop
+	processLoop.mutex.Unlock()
+	if l == nil {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.first == nil {
+		return 0
+	}
+	return getLoopTime() - l.first.readyTime
+}
+
 func startEventLoop() (*eventLoop, error) {
 	poller, err := openLoopPoller()
 	if err != nil {

@@ -12,6 +12,9 @@ import (
 // limitRetransmission keeps the defaults: the options exist only on Linux.
 func limitRetransmission(uintptr, time.Duration) {}
 
+// GetLoopDelay is zero, because only Linux has an event loop.
+func GetLoopDelay() time.Duration { return 0 }
+
 // limitUnsentBytes keeps the default.
 func limitUnsentBytes(uintptr) {}
 
