@@ -274,7 +274,7 @@ func (r *Reducer) addRows(start, end int) {
 		return
 	}
 	r.ValidRowCount += end - start
-	mayUseWindow, needsSpans := len(r.variableKeys) > 0 && len(r.cellKeys) == 0 && r.isInWindow && end-start == r.batchRowCount, len(r.accumulators) == 0
+	mayUseWindow, needsSpans := end-start == r.batchRowCount && r.suitsWindowSums(), len(r.accumulators) == 0
 	for _, a := range r.accumulators {
 		a.isInWindow = mayUseWindow && r.addToWindow(a)
 		needsSpans = needsSpans || !a.isInWindow

@@ -21,6 +21,18 @@ type windowSums struct {
 	sums   []int64
 }
 
+// maxWindowBucketLength is the number of rows from which the sum of a span is faster than windowSums.
+const maxWindowBucketLength = 32
+
+// suitsWindowSums reports whether the batch has short buckets, whose groups an earlier series has had.
+func (r *Reducer) suitsWindowSums() bool {
+	if len(r.variableKeys) == 0 || len(r.cellKeys) > 0 || !r.isInWindow {
+		return false
+	}
+	first, last := r.batch.bucketIDs[0], r.batch.bucketIDs[r.batchRowCount-1]
+	return r.buckets[last].generation == r.generation && maxWindowBucketLength*int(last-first) >= r.batchRowCount
+}
+
 // addToWindow adds a whole batch without exceptions, and reports whether it has.
 func (r *Reducer) addToWindow(a *accumulator) bool {
 	w, scale := &a.window, 0
