@@ -21,7 +21,7 @@ func openSystem(name string) system {
 	switch name {
 	case "daily":
 		return openPort("", "readings")
-	case "compacted", "live":
+	case "compacted", "hourly", "live":
 		return openPort("", "readings_"+name)
 	case "postgres":
 		directory, err := os.Getwd()
@@ -32,7 +32,7 @@ func openSystem(name string) system {
 	case "native":
 		return openNative()
 	}
-	log.Fatalf("system is %q, expected daily, compacted, live, native, postgres or duckdb", name)
+	log.Fatalf("system is %q, expected daily, compacted, hourly, live, native, postgres or duckdb", name)
 	return nil
 }
 
