@@ -17,8 +17,11 @@ type execution struct {
 	// stack holds the arguments of the calls in progress.
 	stack      []value.Value
 	commonRows map[*commonTable][][]value.Value
-	stepCount  int
-	memory     *memoryBudget
+	// subqueryResults has recent results of correlated subqueries, and subqueryMemory their size.
+	subqueryResults map[subqueryCall]subqueryResult
+	subqueryMemory  memoryAccount
+	stepCount       int
+	memory          *memoryBudget
 }
 
 // checkCanceled is called for each row of every loop.
@@ -84,7 +87,7 @@ func (x *execution) computeValue(e *expression) value.Value {
 	case inOperation, anyOperation:
 		return x.searchArray(e)
 	case subqueryOperation:
-		return x.runSubquery(e)
+		return x.findSubqueryResult(e)
 	}
 	return value.Null
 }
@@ -211,9 +214,44 @@ type subquery struct {
 	parameters []*expression
 }
 
-func (x *execution) runSubquery(e *expression) value.Value {
-	query := e.subquery
-	x.assignSlots(query.parameters, e.arguments)
+type subqueryCall struct {
+	query *subquery
+	key   string
+}
+
+// A subqueryResult has the arguments too, since equal ones such as 1.0 and 1.00 may give other results.
+type subqueryResult struct {
+	arguments []value.Value
+	result    value.Value
+}
+
+// subqueryMemoryDivisor gives execution.subqueryResults its share of the statement's memory.
+const subqueryMemoryDivisor = 32
+
+// findSubqueryResult runs a subquery unless it has recently run with identical arguments.
+func (x *execution) findSubqueryResult(e *expression) value.Value {
+	if x.assignSlots(e.subquery.parameters, e.arguments); e.isConstant {
+		return x.runSubquery(e.subquery)
+	}
+	key, _ := x.appendKey(nil, e.subquery.parameters)
+	call, arguments := subqueryCall{e.subquery, string(key)}, x.appendValues(nil, e.subquery.parameters)
+	if known, isKnown := x.subqueryResults[call]; isKnown && slices.EqualFunc(arguments, known.arguments, value.IsIdentical) {
+		return known.result
+	}
+	result := x.runSubquery(e.subquery)
+	byteCount, maxBytes := 2*rowOverheadBytes+len(key)+value.CountBytes(arguments...)+result.CountIndirectBytes(), int(x.memory.options.StatementMemoryBytes/subqueryMemoryDivisor)
+	if x.subqueryMemory.budget = x.memory; x.subqueryResults == nil || x.subqueryMemory.byteCount+byteCount > maxBytes {
+		x.subqueryMemory.releaseAll()
+		x.subqueryResults = map[subqueryCall]subqueryResult{}
+	}
+	if byteCount <= maxBytes {
+		x.subqueryMemory.addBytes(byteCount)
+		x.subqueryResults[call] = subqueryResult{arguments, result}
+	}
+	return result
+}
+
+func (x *execution) runSubquery(query *subquery) value.Value {
 	if query.kind == existsSubquery {
 		return value.NewBoolean(!query.plan.emitRows(x, func() bool { return false }))
 	}

@@ -30,8 +30,7 @@ func (c *aggregateCall) rewriteExpressions(rewrite func(*expression) *expression
 
 // An accumulator is the state of one call in one group.
 type accumulator struct {
-	folded   value.Value
-	rowCount int64
+	partialFold
 	// rows holds the sort keys and then the arguments, for Aggregate.Reduce.
 	rows [][]value.Value
 	seen map[string]struct{}

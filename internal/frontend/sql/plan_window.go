@@ -44,13 +44,31 @@ type partition struct {
 
 // A frameState accumulates rows[start:end] of a partition.
 type frameState struct {
+	// accumulator has the rows after those of suffixes.
 	accumulator
 	start, end int
+	// suffixes has, for each of the frame's first rows in reverse order, the fold from that row to the last of them.
+	suffixes []partialFold
 	// edges are those of the previous row's frame.
 	edges     [2]int
 	result    value.Value
 	hasResult bool
 	memory    memoryAccount
+}
+
+// A partialFold is the state of an accumulator for an aggregate that can combine two.
+type partialFold struct {
+	folded   value.Value
+	rowCount int64
+}
+
+func (f partialFold) appendFold(aggregate *function.Aggregate, later partialFold) partialFold {
+	if f.rowCount == 0 {
+		return later
+	} else if later.rowCount == 0 {
+		return f
+	}
+	return partialFold{aggregate.Combine(f.folded, later.folded), f.rowCount + later.rowCount}
 }
 
 func (n *windowNode) emitRows(x *execution, emit func() bool) bool {
@@ -179,18 +197,34 @@ func (p *partition) readNeighbor(call *windowCall) value.Value {
 	return value.Null
 }
 
-// aggregateFrame continues the previous row's accumulator if the frame has only grown.
+// aggregateFrame continues the previous row's state. It reads each row at most twice if the order of combining cannot change the result.
 func (p *partition) aggregateFrame(call *windowCall, state *frameState, start, end int) value.Value {
-	if start != state.start {
+	aggregate := call.function.Aggregate
+	if droppedCount := start - state.start; droppedCount <= len(state.suffixes) {
+		state.start, state.suffixes, state.hasResult = start, state.suffixes[:len(state.suffixes)-droppedCount], state.hasResult && droppedCount == 0
+	} else {
 		state.memory.releaseAll()
-		*state = frameState{start: start, end: start, edges: state.edges, memory: state.memory}
+		*state = frameState{start: start, end: start, edges: state.edges, memory: state.memory, suffixes: state.suffixes[:0]}
+		isRounded := call.result.resultType == value.Float8 && call.function.Name != "min" && call.function.Name != "max"
+		for suffix := (partialFold{}); aggregate.Combine != nil && aggregate.Start == nil && !isRounded && state.end < end; state.end++ {
+			var single accumulator
+			p.x.restoreRow(p.rows[end-1-len(state.suffixes)], p.carriedSlots)
+			single.addRow(p.x, call.aggregateCall, &state.memory)
+			suffix = single.appendFold(aggregate, suffix)
+			state.suffixes = append(state.suffixes, suffix)
+			state.memory.addBytes(rowOverheadBytes + suffix.folded.CountIndirectBytes())
+		}
 	}
 	for ; state.end < end; state.end, state.hasResult = state.end+1, false {
 		p.x.restoreRow(p.rows[state.end], p.carriedSlots)
 		state.addRow(p.x, call.aggregateCall, &state.memory)
 	}
 	if !state.hasResult {
-		state.result, state.hasResult = state.computeResult(p.x, call.aggregateCall), true
+		frame := state.accumulator
+		if len(state.suffixes) > 0 {
+			frame.partialFold = state.suffixes[len(state.suffixes)-1].appendFold(aggregate, frame.partialFold)
+		}
+		state.result, state.hasResult = frame.computeResult(p.x, call.aggregateCall), true
 	}
 	return state.result
 }

@@ -271,3 +271,6 @@ SELECT percentile_disc($1) WITHIN GROUP (ORDER BY kwh) FROM readings -- paramete
 SELECT percentile_disc($1) WITHIN GROUP (ORDER BY time) FROM readings -- parameters: 0.5
 SELECT date '2027-01-08' + '1'
 SELECT interval '1 day' * '2', now() + '1 day' > now()
+SELECT x, (SELECT x::text), (SELECT (SELECT x || '/' || y)) FROM (VALUES (1.0, 1), (1.00, 1), (1.0, 2), (NULL, 1), (1.0, 1), (NULL, 1)) v(x, y)
+SELECT meter_id, time FROM readings a WHERE kwh > (SELECT avg(kwh) FROM readings b WHERE b.meter_id = a.meter_id)
+SELECT i, sum(x) OVER w, avg(x) OVER w, max(x) OVER w, min(x) OVER w, count(x) FILTER (WHERE i % 3 > 0) OVER w FROM (SELECT i, round(nullif(i * 7 % 5, 2), i % 4) AS x FROM generate_series(1, 60) i) v WINDOW w AS (ORDER BY i ROWS BETWEEN 6 PRECEDING AND 1 FOLLOWING)
