@@ -11,13 +11,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 )
 
-// maxSourceCount bounds the servers that a failed read tries.
-const maxSourceCount = 8
+const (
+	// maxSourceCount bounds the servers that a failed read tries.
+	maxSourceCount = 8
+	// A remote read also asks the next server after minHedgeDelay and the time for its bytes at hedgeBytesPerSecond.
+	minHedgeDelay       = 50 * time.Millisecond
+	hedgeBytesPerSecond = 4 << 20
+)
 
 type reader struct {
 	store *Store
@@ -74,8 +80,9 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	var sourceIDs []uint64
 	s.runLocked(func() { sourceIDs = r.entry.sourceIDs })
 	s.scheduleReadRepair(r.file, sourceIDs)
-	for _, serverID := range removeServerID(s.sortSources(sourceIDs), s.config.ServerID) {
-		err := s.readReplica(s.ctx, serverID, id, buffer, uint64(offset))
+	for remainingIDs := removeServerID(s.sortSources(sourceIDs), s.config.ServerID); len(remainingIDs) > 0; {
+		serverID, err := s.readHedged(s.ctx, remainingIDs, id, buffer, uint64(offset))
+		remainingIDs = removeServerID(remainingIDs, serverID)
 		if err == nil {
 			err = verify(buffer)
 			if err == nil {
@@ -143,6 +150,27 @@ func (s *Store) sortSources(serverIDs []uint64) []uint64 {
 		}
 	}
 	return slices.Concat(local, healthy, suspected)
+}
+
+// readHedged is readReplica from the first of serverIDs, unless that is late and another one succeeds
+// before it. It returns the server whose bytes or error it has used.
+func (s *Store) readHedged(ctx context.Context, serverIDs []uint64, id fileID, buffer []byte, offset uint64) (uint64, error) {
+	readFirst := func(ctx context.Context) (uint64, error) {
+		return serverIDs[0], s.readReplica(ctx, serverIDs[0], id, buffer, offset)
+	}
+	if len(serverIDs) == 1 {
+		return readFirst(ctx)
+	}
+	var hedgeBuffer []byte
+	delay := minHedgeDelay + time.Duration(len(buffer))*time.Second/hedgeBytesPerSecond
+	serverID, err := syncutil.CallHedged(ctx, delay, readFirst, func(ctx context.Context) (uint64, error) {
+		hedgeBuffer = make([]byte, len(buffer))
+		return s.readHedged(ctx, serverIDs[1:], id, hedgeBuffer, offset)
+	})
+	if serverID != serverIDs[0] {
+		copy(buffer, hedgeBuffer)
+	}
+	return serverID, err
 }
 
 // readReplica fills buffer from one server's copy.

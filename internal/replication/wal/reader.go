@@ -253,8 +253,8 @@ func (s segmentRecords) applyRecords(fragments *assembler, apply func(sequence u
 
 type readLogFunc func(context.Context, *rpc.Client, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 
-// readChunk returns the first successful reply and its server. It asks the live
-// servers first, and one more after each failure, after hedgeDelay, and when the last one is fenced.
+// readChunk returns the first successful reply and its server. It asks the healthy servers first, and
+// one more after each failure, after hedgeDelay, and when the last one is fenced. The fence of a sole holder fails the read.
 func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverIDs []uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, uint64, error) {
 	type readResult struct {
 		serverID uint64
@@ -272,9 +272,9 @@ func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverI
 		var hedge <-chan time.Time
 		var departed chan struct{}
 		if len(remainingIDs) > 0 {
-			remainingIDs = e.sortLiveFirst(remainingIDs)
+			remainingIDs = e.sortHealthyFirst(remainingIDs)
 			// A takeover can be announced before the directory has the fences of a rack.
-			if serverID := remainingIDs[0]; len(remainingIDs) > 1 && e.Directory.GetServer(serverID).GetLive() {
+			if serverID := remainingIDs[0]; (len(remainingIDs) > 1 || len(serverIDs) == 1) && e.Directory.GetServer(serverID).GetLive() {
 				departed = make(chan struct{})
 				go func() {
 					defer close(departed)
@@ -297,6 +297,10 @@ func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverI
 			failureCount++
 		case <-hedge:
 		case <-departed:
+			if len(serverIDs) == 1 {
+				awaitError.Cause, awaitError.isCorrupt = fmt.Errorf("server %d was fenced or timed out during the read", serverIDs[0]), false
+				failureCount++
+			}
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -305,16 +309,19 @@ func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverI
 	return nil, 0, awaitError
 }
 
-func (e Environment) sortLiveFirst(serverIDs []uint64) []uint64 {
-	var live, others []uint64
+func (e Environment) sortHealthyFirst(serverIDs []uint64) []uint64 {
+	var healthy, slow, others []uint64
 	for _, serverID := range serverIDs {
-		if e.Directory.GetServer(serverID).GetLive() {
-			live = append(live, serverID)
-		} else {
+		switch server := e.Directory.GetServer(serverID); {
+		case !server.GetLive():
 			others = append(others, serverID)
+		case server.IsDemoted():
+			slow = append(slow, serverID)
+		default:
+			healthy = append(healthy, serverID)
 		}
 	}
-	return append(live, others...)
+	return slices.Concat(healthy, slow, others)
 }
 
 func (e Environment) readFromServer(ctx context.Context, readLog readLogFunc, serverID uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {

@@ -28,4 +28,14 @@ var standbyMutants = []mutant{
 		"server/handover.go", "ownedCounts[targetID] >= limit", "limit < 0",
 		"coordinator", "CleanStopRespectsTheLimitOfASuccessor",
 	},
+	{
+		"a remote read of a file asks the next holder when one is late",
+		"replication/filestore/reader.go", "len(serverIDs) == 1 {", "true {",
+		"replication/filestore", "RemoteReadDoesNotWaitForLateHolders",
+	},
+	{
+		"a read of a log fails at the fence of its sole holder",
+		"replication/wal/reader.go", " || len(serverIDs) == 1)", ")",
+		"replication/wal", "ReadFromASoleHolderFailsAtItsFence",
+	},
 }
