@@ -69,6 +69,8 @@ type Operation struct {
 	// BatchIndex counts from 1 the mutations that must apply in order. They share
 	// Client and Call.
 	BatchIndex int `json:"batch_index,omitempty"`
+	// LacksRequestID is set for a mutation without a cookie or token, whose resends a gateway recognizes by their content.
+	LacksRequestID bool `json:"lacks_request_id,omitempty"`
 	// Row is the reply of a get or a probe.
 	Row Row `json:"row,omitzero"`
 	// Range is the request of a scan or a range delete.

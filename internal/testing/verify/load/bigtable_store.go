@@ -144,7 +144,7 @@ func (s *bigtableStore) MutateRows(ctx context.Context, writes []Write) []Reply 
 			replies[index] = s.compareAndSet(ctx, write)
 		default:
 			pending = append(pending, pendingEntry{s.buildEntry(write), &replies[index]})
-			replies[index].IsOrdered = true
+			replies[index].IsOrdered, replies[index].LacksRequestID = true, s.usesGoogleRetries && !s.usesCookies
 		}
 	}
 	if len(pending) == 0 {

@@ -178,9 +178,8 @@ func (c *changeChecker) isEffectiveResend(write *history.Operation, changeTime i
 	if rows := c.model.listRowsAt(history.Range{Start: write.Key, End: write.Key + "\x00"}, changeTime); len(rows) > 0 {
 		before = rows[0].Row
 	}
-	_, usesGateway := c.load.tableSession.store.(*bigtableStore)
 	after, _ := before.ApplyMutation(write.Mutation)
-	return usesGateway && after == before && slices.ContainsFunc(c.load.recorder.listOperations(), func(earlier history.Operation) bool {
+	return write.LacksRequestID && after == before && slices.ContainsFunc(c.load.recorder.listOperations(), func(earlier history.Operation) bool {
 		return earlier.Kind == history.KindMutate && earlier.Key == write.Key && earlier.Mutation == write.Mutation && earlier.Call < write.Call
 	})
 }

@@ -116,17 +116,18 @@ func TestFeedMayLackOnlyARepeatedGatewayWriteThatChangesNothing(t *testing.T) {
 	equal, other := write, write
 	equal.Call, other.Call, other.Mutation.Action = time.Second, time.Second, history.ActionDeleteRow
 	for name, testCase := range map[string]struct {
-		store    Store
-		earlier  history.Operation
-		register string
-		isExempt bool
+		lacksRequestID bool
+		earlier        history.Operation
+		register       string
+		isExempt       bool
 	}{
-		"resend":           {&bigtableStore{}, equal, "", true},
-		"native client":    {nativeStore{}, equal, "", false},
-		"no equal write":   {&bigtableStore{}, other, "", false},
-		"effect is absent": {&bigtableStore{}, equal, "set", false},
+		"resend":           {true, equal, "", true},
+		"request id":       {false, equal, "", false},
+		"no equal write":   {true, other, "", false},
+		"effect is absent": {true, equal, "set", false},
 	} {
-		load := &Load{tableSession: session{store: testCase.store}, recorder: &recorder{history: history.History{Operations: []history.Operation{testCase.earlier, write}}}}
+		write.LacksRequestID = testCase.lacksRequestID
+		load := &Load{recorder: &recorder{history: history.History{Operations: []history.Operation{testCase.earlier, write}}}}
 		model := &changeModel{keys: []string{"row"}, states: map[string][]rowState{"row": {{row: history.Row{Left: "x", Register: testCase.register}}}}}
 		require.Equal(t, testCase.isExempt, (&changeChecker{load: load, model: model}).isEffectiveResend(&write, 1), name)
 	}

@@ -156,7 +156,7 @@ func (s session) writeRows(ctx context.Context, writes ...Write) (err error) {
 	for index, reply := range s.store.MutateRows(ctx, writes) {
 		operation := history.Operation{
 			Kind: history.KindMutate, Client: s.name, Call: call,
-			Key: writes[index].Key, Mutation: writes[index].Mutation, Result: reply.Result,
+			Key: writes[index].Key, Mutation: writes[index].Mutation, Result: reply.Result, LacksRequestID: reply.LacksRequestID,
 		}
 		if reply.IsOrdered {
 			operation.BatchIndex = index + 1

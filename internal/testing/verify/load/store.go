@@ -41,6 +41,8 @@ type Reply struct {
 	Err error
 	// IsOrdered is set for the writes of a call that must apply in their order.
 	IsOrdered bool
+	// LacksRequestID is as in history.Operation.
+	LacksRequestID bool
 }
 
 // The families, and the qualifiers of the fields of history.Row.
