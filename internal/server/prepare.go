@@ -123,7 +123,7 @@ func (n *incarnation) findAnnouncedRegion(route *pb.Route) (stored metastore.Reg
 	}, true
 }
 
-// isLoadedFor reports whether takePreparedRegion would return a region for route without waiting.
+// isLoadedFor reports whether takePreparedRegion would return, without waiting, a region for route that can start.
 func (n *incarnation) isLoadedFor(route *pb.Route) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -133,7 +133,7 @@ func (n *incarnation) isLoadedFor(route *pb.Route) bool {
 	}
 	select {
 	case <-prepared.loaded:
-		return prepared.opened != nil
+		return prepared.opened != nil && prepared.opened.GetUndecidedLog() == 0
 	default:
 		return false
 	}
