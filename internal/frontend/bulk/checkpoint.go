@@ -113,7 +113,11 @@ func (s *stager) openCheckpoint(ctx context.Context, table *client.Table) (*chec
 		return opened, opened.writeFile()
 	}
 	opened.Version, opened.Parts, opened.isDirty = checkpointVersion, nil, true
-	for _, keys := range s.parts {
+	parts, err := s.listUploadParts(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	for _, keys := range parts {
 		opened.Parts = append(opened.Parts, importPart{Remaining: keys})
 	}
 	if err := cmp.Or(os.MkdirAll(s.options.CheckpointDirectory, 0o700), opened.writeFile()); err != nil {

@@ -18,7 +18,11 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-const assemblerBudgetBytes = 192 << 20
+const (
+	assemblerBudgetBytes = 192 << 20
+	// One worker commits the files of fewer than minCutRegionCount regions in a fraction of a second.
+	minCutRegionCount = maxWorkerCount
+)
 
 var errStopped = errors.New("the consumer has stopped the iteration")
 
@@ -46,6 +50,36 @@ func (s *stager) ingestRows(ctx context.Context, table *client.Table, progress *
 		return err
 	}
 	return os.RemoveAll(saved.path)
+}
+
+// listUploadParts cuts s.parts at the starts of regions, so that a small input occupies every worker too.
+// A worker commits the files of its regions one at a time, and such a cut adds no file.
+func (s *stager) listUploadParts(ctx context.Context, table *client.Table) ([]client.Range, error) {
+	if len(s.parts) >= maxWorkerCount {
+		return s.parts, nil
+	}
+	regions, _ := table.ListRegions(ctx) // Without them the import is only slower.
+	if len(regions) < minCutRegionCount {
+		return s.parts, nil
+	}
+	shares, err := s.rows.DivideKeys(maxWorkerCount)
+	return cutAtRegions(s.parts, shares, regions), err
+}
+
+// cutAtRegions cuts parts at the start of each region that contains the start of one of shares.
+func cutAtRegions(parts, shares []client.Range, regions []client.Region) []client.Range {
+	parts = slices.Clone(parts)
+	for _, region := range regions {
+		keys := client.Range{Start: region.StartKey, End: region.EndKey}
+		if !slices.ContainsFunc(shares, func(share client.Range) bool { return keys.Contains(share.Start) }) {
+			continue
+		}
+		index := slices.IndexFunc(parts, func(part client.Range) bool { return part.Contains(keys.Start) })
+		if part := parts[index]; !bytes.Equal(part.Start, keys.Start) {
+			parts = slices.Replace(parts, index, index+1, client.Range{Start: part.Start, End: keys.Start}, client.Range{Start: keys.Start, End: part.End})
+		}
+	}
+	return parts
 }
 
 // getIngestWorkerCount divides assemblerBudgetBytes among workers that each hold a whole row.

@@ -53,6 +53,54 @@ func TestBulkImportJoinsTheLinesOfEachKey(t *testing.T) {
 	})
 }
 
+func TestPartsAreCutOnlyAtTheRegionsOfShares(t *testing.T) {
+	divideAt := func(boundaries string) []client.Range {
+		ranges := []client.Range{{}}
+		for _, boundary := range strings.Fields(boundaries) {
+			ranges[len(ranges)-1].End = []byte(boundary)
+			ranges = append(ranges, client.Range{Start: []byte(boundary)})
+		}
+		return ranges
+	}
+	var regions []client.Region
+	for _, keys := range divideAt("b d f h k") {
+		regions = append(regions, client.Region{StartKey: keys.Start, EndKey: keys.End})
+	}
+	require.Equal(t, divideAt("b e f k"), cutAtRegions(divideAt("e f"), divideAt("a b1 c g z"), regions))
+	require.Equal(t, divideAt("e"), cutAtRegions(divideAt("e"), divideAt("a c"), nil))
+}
+
+func TestSmallBulkImportIntoManyRegionsResumesEachPart(t *testing.T) {
+	const regionCount, rowCount = 50, 1000
+	var splitKeys, expectedRows []string
+	input := "key,v:x\n"
+	for index := range rowCount {
+		if index%(rowCount/regionCount) == 1 {
+			splitKeys = append(splitKeys, fmt.Sprintf("%04d", index))
+		}
+		input, expectedRows = input+fmt.Sprintf("%04d,%01000d\n", index, index), append(expectedRows, fmt.Sprintf("%04d v:x=%01000d", index, index))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 3})
+		f := fixture{T: t, client: cluster.OpenClient()}
+		table, options := f.createTable("small", splitKeys...), ImportOptions{IsBulk: true, CheckpointDirectory: t.TempDir()}
+		cluster.Fabric.SetDelay(time.Millisecond, time.Millisecond)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		interrupted := options
+		interrupted.ReportWriteStart = func(progress *Progress) { context.AfterFunc(f.cancelOnProgress(progress), cancel) }
+		_, err := importText(ctx, table, interrupted, input)
+		require.ErrorIs(t, err, context.Canceled)
+		time.Sleep(time.Second)
+		committedRows := f.formatRows(table)
+		require.NotEqual(t, expectedRows[:len(committedRows)], committedRows, "one worker has committed the regions in key order")
+		result, err := importText(t.Context(), table, options, input)
+		require.NoError(t, err)
+		require.EqualValues(t, len(committedRows), result.ResumedRowCount)
+		require.Equal(t, expectedRows, f.formatRows(table))
+	})
+}
+
 func TestInterruptedBulkImportResumes(t *testing.T) {
 	const rowCount, valueBytes, splitCount = 5000, 10_000, 20
 	var lines strings.Builder

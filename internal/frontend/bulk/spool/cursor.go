@@ -44,7 +44,7 @@ func (s *Spool) LoadRun(index int, target *Run) error {
 // It follows FinishRuns.
 func (s *Spool) DivideKeys(partCount int) ([]client.Range, error) {
 	parts := []client.Range{{}}
-	if partCount <= 1 {
+	if partCount <= 1 || s.sizeBytes == 0 {
 		return parts, nil
 	}
 	keys, random := make([][]byte, sampledKeyCount), rand.New(rand.NewPCG(0, 0))
