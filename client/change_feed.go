@@ -129,6 +129,8 @@ type changeFeed struct {
 	phase                                  feedPhase
 	// endWaitDeadline is zero for a feed with Follow or Until.
 	endWaitDeadline time.Time
+	// lastChangeCount is the length of the last batch, which predicts that of the next.
+	lastChangeCount int
 }
 
 // feedPhase says what the requests of a round ask for.
@@ -292,7 +294,7 @@ func (f *changeFeed) readRound(ctx context.Context) (*ChangeBatch, error) {
 		request := clientrpc.ChangesRequest{Target: target, Query: f.newQuery(&f.ranges[indexes[entryIndex]]), Consumer: consumer, Watermark: watermark}
 		return request.Append(payload)
 	})
-	batch, previous := &ChangeBatch{}, f.ranges
+	batch, previous := &ChangeBatch{Changes: slices.Grow([]Change(nil), f.lastChangeCount*9/8)}, f.ranges
 	f.ranges = make([]feedRange, 0, len(previous))
 	for index, r := range previous {
 		if entry := entriesByRange[index]; entry == nil || !entry.isDone {
@@ -301,7 +303,7 @@ func (f *changeFeed) readRound(ctx context.Context) (*ChangeBatch, error) {
 			return nil, fmt.Errorf("keys from %.64q: %w", r.Keys.Start, err)
 		}
 	}
-	batch.Cursor = f.getCursor()
+	batch.Cursor, f.lastChangeCount = f.getCursor(), len(batch.Changes)
 	return batch, nil
 }
 
