@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,17 +27,10 @@ func (f *fixture) countRoutesOf(name string) (routeCount int) {
 	return routeCount
 }
 
-func (f *fixture) listIncarnations() (incarnations []uint64) {
-	for _, server := range f.getCoordinator().GetCatalog().ListServers() {
-		incarnations = append(incarnations, server.Incarnation)
-	}
-	return incarnations
-}
-
-func TestEvictedServerKeepsItsIncarnationAndGetsItsRegionsBack(t *testing.T) {
+func TestEvictedServerGetsItsRegionsBack(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 6}, 6*40, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
-		incarnations, owners := f.listIncarnations(), f.listOwners()
+		owners := f.listOwners()
 		removeLatency, startTime := f.injectLatency(latencyFaults["throttle"], "server-2"), time.Now()
 		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf("server-2") == 0 })
 		require.Less(t, time.Since(startTime), 5*time.Second)
@@ -50,7 +42,7 @@ func TestEvictedServerKeepsItsIncarnationAndGetsItsRegionsBack(t *testing.T) {
 		f.writeRows("evicted")
 		f.waitUntil("its regions are back", func() bool { return f.countRoutesOf("server-2") == 40 })
 		require.Equal(t, owners, f.listOwners())
-		require.Equal(t, incarnations, f.listIncarnations())
+		require.EqualValues(t, 1, f.getLeaderCounters().FenceCount.Load())
 		f.requireRows()
 	})
 }
@@ -85,13 +77,11 @@ func TestFailureOfAnEvictedServerIsReportedAtOnce(t *testing.T) {
 	})
 }
 
-func TestEvictionWithoutProgressBecomesAFence(t *testing.T) {
+func TestEvictionWaitsForNoFlushOfTheSlowServer(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
-		var delayedCount atomic.Int64
 		f.Disks["server-2"].SetFault(func(operation memfs.Operation, path string) error {
 			if operation == memfs.OperationSync && strings.Contains(path, "/files") {
-				delayedCount.Add(1)
 				clock.Sleep(t.Context(), 10*time.Second)
 			}
 			return nil
@@ -101,7 +91,6 @@ func TestEvictionWithoutProgressBecomesAFence(t *testing.T) {
 		startTime := time.Now()
 		f.waitUntil("its regions are reassigned", func() bool { return f.getLeaderCounters().RecoveredRegionCount.Load() == 2 })
 		require.Less(t, time.Since(startTime), 5*time.Second)
-		require.Positive(t, delayedCount.Load(), "no handover was attempted")
 		f.requireRows()
 	})
 }

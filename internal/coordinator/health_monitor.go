@@ -54,13 +54,11 @@ func (h *healthMonitor) runDecisions() {
 	for h.tasks.ctx.Err() == nil {
 		membershipChanged, evidenceChanged := h.tracker.membershipChanged.WatchNext(), h.changed.WatchNext()
 		suspects, suspectsChanged := h.monitor.GetSuspects()
-		isUrgent := len(suspects) > 0
 		for _, decision := range h.decideActions(suspects) {
 			h.startAction(decision)
-			isUrgent = isUrgent || decision.Action == serverhealth.Evict
 		}
 		interval := reconcileInterval
-		if isUrgent {
+		if len(suspects) > 0 {
 			interval = serverhealth.SilenceConfirmation / 10
 		}
 		select {
@@ -87,9 +85,6 @@ func (h *healthMonitor) decideActions(suspects []uint64) (decisions []serverheal
 				e = &serverhealth.Evidence{FenceTime: e.FenceTime}
 			}
 			e.Server, e.RegionCount = server, len(c.regionsByOwner[server.Incarnation])
-			if e.RegionCount == 0 || !server.IsDemoted() {
-				e.Eviction = serverhealth.Eviction{}
-			}
 			var cause string
 			if slices.Contains(suspects, server.Incarnation) {
 				cause, e.IsStopped = "it is silent", h.monitor.HasSurrendered(server.Incarnation)

@@ -90,7 +90,9 @@ func TestReplicaMoveGivesWayToACleanStop(t *testing.T) {
 func TestReplicaMoveGivesWayToAnEviction(t *testing.T) {
 	runWithStalledReplicaMoves(t, func(f *fixture, stalled *pb.RegionStatus) {
 		defer f.injectLatency(latencyFaults["throttle"], stalled.Server)()
-		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf(stalled.Server) == 0 })
-		require.Zero(f.t, f.getLeaderCounters().FenceCount.Load())
+		startTime := time.Now()
+		f.waitUntil("its regions have other owners", func() bool { return !slices.Contains(f.listOwners(), stalled.Server) })
+		require.Less(f.t, time.Since(startTime), 5*time.Second)
+		require.EqualValues(f.t, 1, f.getLeaderCounters().FenceCount.Load())
 	})
 }

@@ -51,9 +51,10 @@ func TestRegionWithTwoSlowHoldersGetsASuccessorAfterTheGracePeriod(t *testing.T)
 		time.Sleep(40 * time.Second) // The grace period of repair, and one interval of its inventories.
 		require.ElementsMatch(t, holders[:2], f.listSlowServers())
 		require.NoError(t, f.client.CheckStop(t.Context(), holders[2]))
+		evictedCount := f.getLeaderCounters().RecoveredRegionCount.Load()
 		require.NoError(t, f.StopServer(holders[2]))
 		f.requireRows()
-		require.Zero(t, f.getLeaderCounters().RecoveredRegionCount.Load())
+		require.Equal(t, evictedCount, f.getLeaderCounters().RecoveredRegionCount.Load(), "the stop has left regions to a recovery")
 	})
 }
 

@@ -93,10 +93,9 @@ func (f *fixture) countStoredFiles(name string) int {
 func TestSlowServerLosesItsDutiesUntilItIsHealthy(t *testing.T) {
 	runWithEachLatencyFault(t, memcluster.Options{ServerCount: 6}, func(t *testing.T, f *fixture, fault latencyFault) {
 		removeLatency, start := f.injectLatency(fault, "server-2"), time.Now()
-		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf("server-2") == 0 })
+		f.waitUntil("its regions are reassigned", func() bool { return f.getLeaderCounters().RecoveredRegionCount.Load() == 2 })
 		t.Log("simulated time to the reassignment:", time.Since(start))
 		require.Less(t, time.Since(start), 5*time.Second)
-		require.Zero(t, f.getLeaderCounters().RecoveredRegionCount.Load(), "the eviction was a fence")
 		f.requireRows()
 
 		time.Sleep(2 * time.Second)

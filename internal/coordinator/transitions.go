@@ -27,8 +27,8 @@ type transition struct {
 	startTime   time.Time
 	// targetID is the receiving server of a move, and otherwise zero.
 	targetID uint64
-	// The owner cancels a replica move for any other transition, and the copies of any move for a handover.
-	isReplicaMove, isHandover bool
+	// The owner cancels a replica move for any other transition.
+	isReplicaMove bool
 }
 
 // transitionRunner has owners move, split and merge regions, for the balancer and for operators.
@@ -52,7 +52,7 @@ func (r *transitionRunner) runTransition(ctx context.Context, started transition
 	for _, route := range routes {
 		if other, isBusy := r.inProgress.SetIfAbsent(route.RegionId, started); !isBusy {
 			defer r.inProgress.Delete(route.RegionId)
-		} else if !other.isReplicaMove && !started.isHandover {
+		} else if !other.isReplicaMove {
 			return rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
 		}
 	}
@@ -73,16 +73,11 @@ func (r *transitionRunner) moveRegion(ctx context.Context, planner *planning.Pla
 // moveToReplicaSet makes one attempt to give a region to target, which may be its owner, and
 // its files to replicaIDs.
 func (r *transitionRunner) moveToReplicaSet(ctx context.Context, route *pb.Route, target *pb.Server, replicaIDs []uint64, reason string) error {
-	return r.executeMove(ctx, route, target, &pb.MoveRegionRequest{ReplicaServerIds: replicaIDs}, reason)
-}
-
-// executeMove sets request.Region and request.TargetServerId, and sends request to the owner.
-func (r *transitionRunner) executeMove(ctx context.Context, route *pb.Route, target *pb.Server, request *pb.MoveRegionRequest, reason string) error {
 	if !target.IsDemoted() && r.tracker.directory.GetServer(target.Id).IsDemoted() {
 		return rpc.Errorf(rpc.CodeUnavailable, "move region %d: %s was evicted after the move was planned", route.RegionId, target.Name)
 	}
-	request.Region, request.TargetServerId = newTarget(route), target.Id
-	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id, isHandover: request.IsHandover}, "to "+target.Name
+	request := &pb.MoveRegionRequest{Region: newTarget(route), TargetServerId: target.Id, ReplicaServerIds: replicaIDs}
+	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id}, "to "+target.Name
 	if target.Id == route.ServerId {
 		started, outcome = transition{description: "moving a replica", isReplicaMove: true}, "to other replicas"
 	}

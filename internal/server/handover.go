@@ -99,28 +99,21 @@ func (n *incarnation) selectHandoverTargets(regions []*ownedRegion) map[*ownedRe
 	return targetIDs
 }
 
+// handOverToSuccessor moves a region without copying its files. It keeps the preferred owner, so that the
+// region returns after a restart. A successor outside the replica set joins it, as in a recovery.
 func (n *incarnation) handOverToSuccessor(owned *ownedRegion, successorID uint64) (*pb.Empty, error) {
 	s := n.server
 	successor := s.catalog.GetSnapshot().GetServer(successorID)
 	if s.isExcludedAsSuccessor(successor) || !n.log.GetHealth().IsWritable {
 		return nil, errors.New("too few servers are live and active")
 	}
-	return s.handOverRegion(n.ctx, &pb.RegionTarget{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}, successor)
-}
-
-// handOverRegion moves a region without copying its files, at a stop or an eviction. It keeps the preferred
-// owner, so that the region returns afterwards. A target outside the replica set joins it, as in a recovery.
-func (s *Server) handOverRegion(ctx context.Context, moved *pb.RegionTarget, target *pb.Server) (*pb.Empty, error) {
-	s.cancelMoveCopies([]*pb.RegionTarget{moved}, true)
-	return s.runTransition([]*pb.RegionTarget{moved}, func(regions []*ownedRegion) error {
-		owned := regions[0]
-		if target.Id == s.serverID {
-			return rpc.Errorf(rpc.CodeUnavailable, "hand region %d over: server %d owns it", moved.RegionId, target.Id)
-		}
-		if err := owned.FlushUnpaced(ctx); err != nil {
+	moved := []*pb.RegionTarget{{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}}
+	s.cancelMoveCopies(moved, true)
+	return s.runTransition(moved, func([]*ownedRegion) error {
+		if err := owned.FlushUnpaced(n.ctx); err != nil {
 			return translateError(err)
 		}
-		return owned.transferOwnership(ctx, target, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
+		return owned.transferOwnership(n.ctx, successor, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
 	})
 }
 

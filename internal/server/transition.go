@@ -48,9 +48,6 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 	if err := s.checkLinkToTarget(ctx, target); err != nil {
 		return nil, err
 	}
-	if request.IsHandover {
-		return s.handOverRegion(ctx, request.Region, target)
-	}
 	copyCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	step := &moveCopy{isReplicaMove: target.Id == s.serverID, cancel: cancel, ended: make(chan struct{})}
@@ -97,12 +94,9 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 	if err := s.warmTarget(ctx, target, o.route, o.GetManifest()); err != nil {
 		return err
 	}
-	// The flush for which writes pause then has nothing to write, unless the region is busy. On a
-	// slow server, further writes would arrive meanwhile.
-	if !s.directory.GetServer(s.serverID).IsDemoted() {
-		if err := o.Flush(ctx); err != nil {
-			return translateError(err)
-		}
+	// The flush for which writes pause then has nothing to write, unless the region is busy.
+	if err := o.Flush(ctx); err != nil {
+		return translateError(err)
 	}
 	if err := s.checkLinkToTarget(ctx, target); err != nil {
 		return err

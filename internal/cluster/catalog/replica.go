@@ -127,9 +127,6 @@ func (s *Snapshot) applyServers(delta *pb.CatalogDelta) {
 		old := s.servers[server.Id]
 		if !server.Live || (old.GetLive() && old.Incarnation != server.Incarnation) {
 			s.departureVersion = s.version
-			if old.GetLive() && old.IsDemoted() { // No poll has reported the handovers of its eviction.
-				s.failoverVersion = s.version
-			}
 		}
 		if server.Live && (!old.GetLive() || old.Incarnation != server.Incarnation) {
 			s.arrivalVersion = s.version

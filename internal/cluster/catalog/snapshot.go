@@ -30,7 +30,7 @@ type Snapshot struct {
 	settingsVersion int64
 
 	// departureVersion is the last version at which an incarnation ended, and
-	// failoverVersion the last at which a recovery reassigned a region, or an evicted server departed.
+	// failoverVersion the last at which a recovery reassigned a region.
 	departureVersion, failoverVersion int64
 	// arrivalVersion is the last version at which an incarnation began.
 	arrivalVersion int64

@@ -8,7 +8,7 @@
 //	Stopped   fence                         fence
 //	Silent    fence                         fence after SilenceConfirmation
 //	Impaired  drain, and then fence         the same after impairmentConfirmation
-//	Slow      evict, and then fence         nothing
+//	Slow      demote and fence              nothing
 //
 // No decision affects safety: a fence may come at any time.
 package serverhealth
@@ -29,9 +29,6 @@ const (
 	impairmentConfirmation = 10 * time.Second
 	// An impaired server is drained after drainDelay, and fenced if that takes drainTimeout.
 	drainDelay, drainTimeout = time.Second, 3 * time.Second
-	// An evicted server is fenced after minEvictionTimeout. That grows with the share of its
-	// regions that it has handed over, up to maxEvictionTimeout.
-	minEvictionTimeout, maxEvictionTimeout = 1500 * time.Millisecond, 5 * time.Second
 	// recoveryPeriod is how long a fenced server counts against the limit, even if it is back.
 	recoveryPeriod = 5 * time.Second
 	// High latency is weak evidence, so its limit is one machine in slowLimitDivisor, or minSlowLimit.
@@ -88,21 +85,6 @@ type Evidence struct {
 	ReportTime, FenceTime time.Time
 	// DrainTime is when the drain for its impairment began, or zero.
 	DrainTime time.Time
-	Eviction  Eviction
-}
-
-// Eviction is the start of the handover of a slow server's regions. The zero value means none.
-type Eviction struct {
-	StartTime   time.Time
-	RegionCount int
-}
-
-func (e Eviction) isOverdue(remainingCount int, now time.Time) bool {
-	if e.RegionCount == 0 {
-		return false
-	}
-	movedCount := max(e.RegionCount-remainingCount, 0)
-	return now.Sub(e.StartTime) >= minEvictionTimeout+(maxEvictionTimeout-minEvictionTimeout)*time.Duration(movedCount)/time.Duration(e.RegionCount)
 }
 
 // GetState returns the state at now.
@@ -136,7 +118,7 @@ const (
 	Drain Action = iota + 1
 	// Fence ends its incarnation, which gives all its regions to their standbys.
 	Fence
-	// Evict demotes it, so that it gets no regions and no copies, and has it hand its regions over.
+	// Evict demotes it, so that it gets no regions and no copies, and fences it if it has regions.
 	Evict
 )
 
@@ -171,14 +153,8 @@ func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 				}
 			}
 		case Slow:
-			decision.Cause = cmp.Or(e.Server.DemotionCause, e.HighLatency.Cause)
-			switch {
-			case !e.Server.IsDemoted() && cluster.admitDemotion(e.Server):
-				decision.Action = Evict
-			case e.Server.IsDemoted() && e.RegionCount > 0 && cluster.canReplace(time.Time{}):
-				if decision.Action = Evict; e.Eviction.isOverdue(e.RegionCount, now) {
-					decision.Action = Fence
-				}
+			if isDemoted := e.Server.IsDemoted(); !isDemoted && cluster.admitDemotion(e.Server) || isDemoted && e.RegionCount > 0 && cluster.canReplace(time.Time{}) {
+				decision.Action, decision.Cause = Evict, cmp.Or(e.Server.DemotionCause, e.HighLatency.Cause)
 			}
 		}
 		if decision.Action != 0 {

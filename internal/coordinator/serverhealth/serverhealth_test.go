@@ -15,12 +15,6 @@ var now = time.Unix(1_800_000_000, 0)
 
 func newSymptom(duration time.Duration) Symptom { return Symptom{"cause", now.Add(-duration), now} }
 
-func setEviction(initialRegionCount int, duration time.Duration) func(*Evidence) {
-	return func(e *Evidence) {
-		e.Server.DemotionCause, e.Eviction = "cause", Eviction{now.Add(-duration), initialRegionCount}
-	}
-}
-
 // evidenceByLetter changes the evidence of a healthy server with regions.
 var evidenceByLetter = map[rune]func(*Evidence){
 	'.': func(*Evidence) {},
@@ -37,11 +31,6 @@ var evidenceByLetter = map[rune]func(*Evidence){
 	'e': func(e *Evidence) { e.Impairment, e.RegionCount = newSymptom(time.Minute), 0 },
 	'l': func(e *Evidence) { e.HighLatency = newSymptom(0) },
 	'L': func(e *Evidence) { e.Server.DemotionCause = "cause" },
-	'u': setEviction(10, minEvictionTimeout-time.Millisecond),
-	'U': setEviction(10, minEvictionTimeout),
-	'h': setEviction(20, 3*time.Second),
-	'H': setEviction(20, 3500*time.Millisecond),
-	'T': setEviction(1000, maxEvictionTimeout),
 	'r': func(e *Evidence) { e.FenceTime = now.Add(-time.Second) },
 	'a': func(e *Evidence) { e.Server.Live = false },
 }
@@ -75,10 +64,8 @@ func TestDecisions(t *testing.T) {
 		{"a lasting one beside two", "IIII..", "......"},
 		{"the others have not reported since the impairment began", "Iooo..", "......"},
 		{"a slow server", "l.....", "M....."},
-		{"an eviction without progress", "uU....", "MF...."},
-		{"an eviction that has moved half of the regions", "hH....", "MF...."},
-		{"an eviction that has nearly ended at its longest timeout", "T.....", "F....."},
-		{"an overdue eviction without three replacements", "U..", "..."},
+		{"a demoted server that has regions", "L.....", "M....."},
+		{"the same without three replacements", "L..", "..."},
 		{"a slow server just after a crash", "lr....", "M....."},
 		{"at most two of few machines are slow", "llll......", "MM........"},
 		{"other failures count against that", "rLl.......", ".M........"},

@@ -363,11 +363,8 @@ type MoveRegionRequest struct {
 	TargetServerId uint64                 `protobuf:"varint,2,opt,name=target_server_id,json=targetServerId,proto3" json:"target_server_id,omitempty"`
 	// Replica set after the move; includes target_server_id.
 	ReplicaServerIds []uint64 `protobuf:"varint,3,rep,packed,name=replica_server_ids,json=replicaServerIds,proto3" json:"replica_server_ids,omitempty"`
-	// A handover is not paced, copies no file, and keeps the replica set and the preferred owner.
-	// An owner that ignores the field makes an ordinary move.
-	IsHandover    bool `protobuf:"varint,4,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MoveRegionRequest) Reset() {
@@ -419,13 +416,6 @@ func (x *MoveRegionRequest) GetReplicaServerIds() []uint64 {
 		return x.ReplicaServerIds
 	}
 	return nil
-}
-
-func (x *MoveRegionRequest) GetIsHandover() bool {
-	if x != nil {
-		return x.IsHandover
-	}
-	return false
 }
 
 // SplitRegionRequest asks the owner to split a region.
@@ -1926,13 +1916,11 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\tfinal_log\x18\x02 \x01(\v2\x15.regiondb.v1.LogStateR\bfinalLog\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x123\n" +
 	"\tmanifests\x18\x04 \x03(\v2\x15.regiondb.v1.ManifestR\tmanifests\x12-\n" +
-	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\xbf\x01\n" +
+	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\x9e\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
-	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\x12\x1f\n" +
-	"\vis_handover\x18\x04 \x01(\bR\n" +
-	"isHandover\"\x9c\x01\n" +
+	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\"\x9c\x01\n" +
 	"\x12SplitRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12\x1b\n" +
 	"\tsplit_key\x18\x02 \x01(\fR\bsplitKey\x12\x17\n" +

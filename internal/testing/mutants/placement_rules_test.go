@@ -80,9 +80,9 @@ var placementMutants = []mutant{
 		"coordinator", "SlowServerNeitherLosesNorReceivesCopies",
 	},
 	{
-		"an overdue eviction becomes a fence",
-		"coordinator/serverhealth/serverhealth.go", "e.Eviction.isOverdue(e.RegionCount, now)", "false",
-		"coordinator", "EvictionWithoutProgressBecomesAFence",
+		"a slow server is fenced if its regions have better owners",
+		"coordinator/eviction.go", "return planner.Candidates[region.Route.ServerId].IsEligible", "return planner.Candidates[region.Route.ServerId] == nil",
+		"coordinator", "EvictedServerGetsItsRegionsBack",
 	},
 	{
 		"a leader needs connections from a majority",
