@@ -261,13 +261,22 @@ func (p *poller) applyUpdate(request *pb.PollRoutesRequest, update *pb.RouteUpda
 func (p *poller) scheduleDisconnect(serverID uint64, connection *rpc.Client) {
 	progress := connection.GetProgress()
 	time.AfterFunc(minRenewalDelay+rand.N(maxRenewalDelay/2-minRenewalDelay), func() {
-		if !connection.IsConnected() || probeServer(p.router.ctx, connection, fencedProbeTimeout) == nil {
+		if !connection.IsConnected() || p.hasRecovered(connection) {
 			return
 		}
 		if server := p.router.cache.Load().servers[serverID]; !server.isLive || server.connection != connection || connection.GetProgress() == progress {
 			connection.Disconnect()
 		}
 	})
+}
+
+// hasRecovered probes a fenced server. That refuses until it has a new incarnation, so a refusal is followed by one more probe.
+func (p *poller) hasRecovered(connection *rpc.Client) bool {
+	err := probeServer(p.router.ctx, connection, fencedProbeTimeout)
+	if err != nil && rpc.GetFailure(err) == rpc.FailureNone && clock.Sleep(p.router.ctx, fencedProbeTimeout) && connection.IsConnected() {
+		err = probeServer(p.router.ctx, connection, fencedProbeTimeout)
+	}
+	return err == nil
 }
 
 // isConnectedToHalf reports whether at least half of the live servers have a connection.
