@@ -94,3 +94,20 @@ func TestEvictionWaitsForNoFlushOfTheSlowServer(t *testing.T) {
 		f.requireRows()
 	})
 }
+
+func TestServerThatWasSilentShowsItsSpeedBeforeItsRegionsReturn(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		owners := f.listOwners()
+		f.Fabric.Isolate("server-2")
+		f.waitUntil("its regions are reassigned", func() bool { return f.countRoutesOf("server-2") == 0 })
+		f.Fabric.Heal()
+		removeLatency := f.injectLatency(latencyFaults["throttle"], "server-2")
+		time.Sleep(30 * time.Second)
+		require.Zero(t, f.getLeaderCounters().MoveCount.Load())
+		removeLatency()
+		require.Less(t, f.waitForOwners(owners), 6*time.Second)
+		require.EqualValues(t, 1, f.getLeaderCounters().FenceCount.Load())
+		f.requireRows()
+	})
+}

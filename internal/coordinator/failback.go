@@ -72,7 +72,7 @@ func (b *balancer) returnRegions(ctx context.Context, serverID uint64) error {
 func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regions []metastore.Region) error {
 	planner := b.loads.newPlanner()
 	target := planner.Candidates[serverID]
-	if target == nil || !target.IsEligible {
+	if target == nil || !target.IsEligible || b.loads.isUnproven.Get(target.ProcessId) {
 		return nil
 	}
 	sample, err := b.sampler.fetchSample(ctx, target.Incarnation)

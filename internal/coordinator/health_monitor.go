@@ -25,6 +25,8 @@ const (
 	// unreachableTimeout is how long a live server may leave its reports unanswered before
 	// that counts as an impairment.
 	unreachableTimeout = 8 * time.Second
+
+	silenceCause = "it is silent"
 )
 
 // healthMonitor collects the evidence about each server, and executes what
@@ -87,7 +89,7 @@ func (h *healthMonitor) decideActions(suspects []uint64) (decisions []serverheal
 			e.Server, e.RegionCount = server, len(c.regionsByOwner[server.Incarnation])
 			var cause string
 			if slices.Contains(suspects, server.Incarnation) {
-				cause, e.IsStopped = "it is silent", h.monitor.HasSurrendered(server.Incarnation)
+				cause, e.IsStopped = silenceCause, h.monitor.HasSurrendered(server.Incarnation)
 			}
 			if e.IsStopped {
 				cause = "it has stopped"
@@ -104,6 +106,10 @@ func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 	server := decision.Server
 	switch decision.Action {
 	case serverhealth.Fence:
+		if decision.Cause == silenceCause {
+			h.loads.isUnproven.RemoveExpired()
+			h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)
+		}
 		h.startFence(server, decision.Cause)
 	case serverhealth.Drain:
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.DrainTime = cmp.Or(e.DrainTime, time.Now()) })

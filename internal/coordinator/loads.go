@@ -20,6 +20,8 @@ type loadModel struct {
 	recoveries syncutil.Map[uint64, recoveryProgress]
 	// wasImpaired holds, by server id, those that must not receive regions yet.
 	wasImpaired syncutil.ExpiringMap[uint64, bool]
+	// isUnproven holds, by process id, those that were fenced as silent and have not shown their speed since.
+	isUnproven syncutil.ExpiringMap[uint64, bool]
 }
 
 // newPlanner returns a planner over the current servers. Their loads include

@@ -42,6 +42,10 @@ const (
 	minReadmissionScore      = 20 * time.Second
 	readmissionCheckInterval = 2 * time.Second
 	failedCheckPenalty       = 4 * readmissionCheckInterval
+	// A process that was fenced as silent gets its regions back after stallCheckCount consecutive checks: a host that has
+	// stalled a machine often goes on. After maxUnprovenDuration only an eviction, with its limit, keeps them away.
+	stallCheckCount     = 4
+	maxUnprovenDuration = time.Minute
 	// A further eviction of a process needs relapseFactor times the last score, halved for each relapseHalfLife
 	// since its return. Without that decay, healthy machines would fill the limit where every host withholds time now and then.
 	relapseHalfLife     = 5 * time.Minute
@@ -78,6 +82,7 @@ func (r readmission) getNextScore(now time.Time) time.Duration {
 
 // monitorSpeed probes a live incarnation until its fence.
 func (m *speedMonitor) monitorSpeed(ctx context.Context, server *pb.Server) error {
+	m.runStallChecks(ctx, server)
 	for ctx.Err() == nil {
 		if !m.isDemoted(server) {
 			m.monitorLatency(ctx, server)
@@ -218,22 +223,40 @@ func (m *speedMonitor) probeServer(ctx context.Context, server *pb.Server, reque
 	return time.Since(start), response, err
 }
 
-// runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends. The server has the
-// processor load of its peers during each check, because a machine that lacks cycles is fast while it is idle.
-func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Server) error {
-	requiredScore := m.readmissions.Get(server.ProcessId).getNextScore(time.Now())
+// newHealthCheck returns a function that takes two rounds. The server has the processor load of its
+// peers during them, because a machine that lacks cycles is fast while it is idle.
+func (m *speedMonitor) newHealthCheck(ctx context.Context, server *pb.Server) func() (isHealthy bool) {
 	var peerCoreCount float64
-	checkHealth := func(metric *latencyMetric) bool {
+	checkMetric := func(metric *latencyMetric) bool {
 		_, _, loadErr := m.probeServer(ctx, server, &pb.ProbeServerRequest{LoadCoreCount: peerCoreCount, LoadMilliseconds: uint32(roundDuration.Milliseconds())})
 		own, peers, err := m.runRound(ctx, server, metric)
 		peerCoreCount = peers.coreCount
 		return loadErr == nil && err == nil && own.latency <= metric.getThreshold(peers.latency, healthyFactor)
 	}
+	return func() bool { return checkMetric(slowSyncs) && checkMetric(slowResponses) }
+}
+
+// runStallChecks returns when server is not unproven, or ctx ends.
+func (m *speedMonitor) runStallChecks(ctx context.Context, server *pb.Server) {
+	isUnproven, checkHealth := &m.health.loads.isUnproven, m.newHealthCheck(ctx, server)
+	for passedCount := 0; isUnproven.Get(server.ProcessId) && ctx.Err() == nil; {
+		if !checkHealth() {
+			passedCount = 0
+			clock.Sleep(ctx, readmissionCheckInterval)
+		} else if passedCount++; passedCount == stallCheckCount {
+			isUnproven.Set(server.ProcessId, false, 0)
+		}
+	}
+}
+
+// runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends.
+func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Server) error {
+	requiredScore, checkHealth := m.readmissions.Get(server.ProcessId).getNextScore(time.Now()), m.newHealthCheck(ctx, server)
 	for score := time.Duration(0); score < requiredScore; {
 		if !clock.WaitForTick(ctx, readmissionCheckInterval) || !m.isDemoted(server) {
 			return nil
 		}
-		if checkHealth(slowSyncs) && checkHealth(slowResponses) {
+		if checkHealth() {
 			score += readmissionCheckInterval
 		} else {
 			score = max(0, score-failedCheckPenalty)

@@ -80,6 +80,11 @@ var placementMutants = []mutant{
 		"coordinator", "SlowServerNeitherLosesNorReceivesCopies",
 	},
 	{
+		"a server that was silent shows its speed before its regions return",
+		"coordinator/failback.go", " || b.loads.isUnproven.Get(target.ProcessId)", "",
+		"coordinator", "ServerThatWasSilentShowsItsSpeed",
+	},
+	{
 		"a slow server is fenced if its regions have better owners",
 		"coordinator/eviction.go", "return planner.Candidates[region.Route.ServerId].IsEligible", "return planner.Candidates[region.Route.ServerId] == nil",
 		"coordinator", "EvictedServerGetsItsRegionsBack",
