@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -66,26 +67,60 @@ func (r *Reducer) ReduceRun(buffer []byte, vectors *columnar.Vectors, start, end
 	for start < end && !r.isFull {
 		r.batchKey = block.AppendKey(r.batchKey[:0], start)
 		isInside := r.admitRow(r.batchKey)
-		if start >= r.boundaryIndex || r.boundaryNumber != r.keys.boundaryNumber {
-			if r.boundaryIndex, r.boundaryNumber = block.GetCount(), r.keys.boundaryNumber; !r.keys.isLocated {
-				r.boundaryIndex = start + 1
-			} else if len(r.keys.boundary) > 0 {
-				r.boundaryIndex = max(block.SearchForward(start, r.keys.boundary), start+1)
-			}
+		if !isInside {
+			start = min(r.findBoundaryIndex(start), end)
+			continue
 		}
-		if stop := min(r.boundaryIndex, end); !isInside {
-			start = stop
-		} else if r.readKey(r.batchKey) {
-			start = r.reduceBatch(start, r.findRuns(start, min(stop, start+max(maxBatchValueCount/r.termCount, 1))))
-		} else {
+		if !r.readKey(r.batchKey) {
 			start++
+			continue
 		}
+		stop := min(end, start+max(maxBatchValueCount/r.termCount, 1))
+		if maxDistance, isKnown := r.measureSeriesBoundary(); isKnown {
+			stop = r.findRuns(start, stop, maxDistance)
+			start = r.reduceBatch(start, stop, stop)
+			continue
+		}
+		neededEnd := r.findBoundaryIndex(start)
+		if stop = min(stop, neededEnd); r.Skip.PartCount == 0 && neededEnd == block.GetCount() {
+			neededEnd = 0
+		}
+		start = r.reduceBatch(start, r.findRuns(start, stop, math.MaxUint64), neededEnd)
 	}
 	return r.output
 }
 
-// findRuns sets runs to those of the batch that starts at batchKey, and returns its end.
-func (r *Reducer) findRuns(start, stop int) (end int) {
+// findBoundaryIndex returns an index after start, before which the block's rows precede the key filter's boundary.
+func (r *Reducer) findBoundaryIndex(start int) int {
+	if start >= r.boundaryIndex || r.boundaryNumber != r.keys.boundaryNumber {
+		if r.boundaryIndex, r.boundaryNumber = r.block.GetCount(), r.keys.boundaryNumber; !r.keys.isLocated {
+			r.boundaryIndex = start + 1
+		} else if len(r.keys.boundary) > 0 {
+			r.boundaryIndex = max(r.block.SearchForward(start, r.keys.boundary), start+1)
+		}
+	}
+	return r.boundaryIndex
+}
+
+// measureSeriesBoundary saves a skip scan the search for its boundary. It returns how far the
+// digits that end batchKey can grow before that.
+func (r *Reducer) measureSeriesBoundary() (maxDistance uint64, isKnown bool) {
+	digitCount := r.shape.digitCount
+	if r.Skip.PartCount == 0 || !r.keys.isLocated || digitCount == 0 || digitCount > int(columnar.MaxDecimalSuffix) {
+		return 0, false
+	}
+	prefixLength := len(r.batchKey) - digitCount
+	text, isInSeries := bytes.CutPrefix(r.keys.boundary, r.batchKey[:prefixLength])
+	if !isInSeries {
+		return math.MaxUint64, true
+	}
+	first, _ := columnar.ParseDigits(r.batchKey[prefixLength:])
+	end, isNumber := columnar.ParseDigits(text)
+	return end - first - 1, isNumber && len(text) == digitCount
+}
+
+// findRuns sets runs to those of the batch that starts at batchKey, and returns its end. Their suffixes grow by at most maxDistance.
+func (r *Reducer) findRuns(start, stop int, maxDistance uint64) (end int) {
 	block, shape, key := r.block, &r.shape, r.batchKey
 	var first int64
 	if r.variable >= 0 {
@@ -102,7 +137,7 @@ func (r *Reducer) findRuns(start, stop int) (end int) {
 	}
 	// A greater distance would carry into the digits before the variable.
 	suffixRange := uint64(schema.GetPowerOfTen(min(shape.digitCount, format.GetLength())))
-	maxDistance, prefixLength := suffixRange-1-firstSuffix%suffixRange, len(key)-format.GetLength()
+	maxDistance, prefixLength := min(maxDistance, suffixRange-1-firstSuffix%suffixRange), len(key)-format.GetLength()
 	if shape.digitCount > format.GetLength() && shape.multiplier > 0 {
 		maxDistance = min(maxDistance, uint64((1<<63-1-first)/shape.multiplier))
 	}
@@ -145,17 +180,13 @@ func (r *Reducer) findGroupEnd(start, stop int) int {
 	return stop
 }
 
-// reduceBatch returns the index of the next row to read. The values of the key at start are set.
-func (r *Reducer) reduceBatch(start, end int) int {
+// reduceBatch returns the index of the next row to read. The values of the key at start are set. neededEnd is that of loadVectors.
+func (r *Reducer) reduceBatch(start, end, neededEnd int) int {
 	count := end - start
 	r.batchStart, r.batchRowCount, r.variables = start, count, r.variables[:0]
 	r.work += batchWork + count*r.termCount/vectorTermsPerWork
 	r.exceptions, r.selected = resizeSlice(r.exceptions, count), nil
 	fillMask(r.exceptions, count < minBatchRowCount)
-	neededEnd := r.boundaryIndex
-	if r.Skip.PartCount == 0 && neededEnd == r.block.GetCount() {
-		neededEnd = 0
-	}
 	loadCells := func(areLate bool) {
 		for _, cell := range r.cells {
 			if r.isLate(cell) == areLate {
@@ -171,7 +202,9 @@ func (r *Reducer) reduceBatch(start, end int) int {
 	if !r.hasGroups() { // Each result takes the row path.
 		if r.selected == nil {
 			fillMask(r.exceptions, true)
-		} else if combineMasks(r.exceptions, r.exceptions, r.selected, true); bytes.IndexByte(r.exceptions, 1) < 0 {
+		} else if bytes.IndexByte(r.selected, 1) >= 0 {
+			combineMasks(r.exceptions, r.exceptions, r.selected, true)
+		} else if bytes.IndexByte(r.exceptions, 1) < 0 {
 			r.ValidRowCount += count
 			return end
 		}

@@ -19,7 +19,6 @@ type keyFilter struct {
 	isInside, isLocated bool
 	// boundaryNumber counts the boundaries.
 	boundaryNumber int
-	window         row.Range
 	// prefix is that of the last result, and has had prefixRowCount results.
 	prefix         []byte
 	prefixRowCount int
@@ -70,14 +69,23 @@ func (f *keyFilter) locateKey(key []byte) {
 			f.isLocated = false
 			return
 		}
-		f.window = appendRange(f.window, prefix, skip.Rest)
-		if isBelow := bytes.Compare(key, f.window.Start) < 0; isBelow || !f.window.EndsAfter(key) {
-			if f.setBoundary(false, f.window.Start, f.window.End); isBelow == f.plan.IsReverse {
-				f.skipPrefix(prefix, skip.PartCount)
-			}
+		rest := key[len(prefix):]
+		isBelow := bytes.Compare(rest, skip.Rest.Start) < 0
+		isInside := !isBelow && skip.Rest.EndsAfter(rest)
+		if !isInside && isBelow == f.plan.IsReverse {
+			f.skipPrefix(prefix, skip.PartCount)
 			return
 		}
-		keys = keys.Intersect(f.window)
+		// The boundary is the window's start or its end, unless the range has an earlier one.
+		f.setBoundary(isInside, prefix, prefix)
+		if isInside == f.plan.IsReverse {
+			f.boundary = append(f.boundary, skip.Rest.Start...)
+		} else if f.boundary = append(f.boundary, skip.Rest.End...); len(skip.Rest.End) == 0 {
+			f.boundary = row.AppendPrefixEnd(f.boundary[:0], prefix)
+		}
+		if !isInside || f.plan.IsReverse && bytes.Compare(f.boundary, keys.Start) >= 0 || !f.plan.IsReverse && len(f.boundary) > 0 && keys.EndsAfter(f.boundary) {
+			return
+		}
 	}
 	f.setBoundary(true, keys.End, keys.Start)
 }

@@ -87,9 +87,12 @@ func NewPlan(s *Select) (*Plan, error) {
 			plan.Skip = SkipScan{PartCount: index, Rest: bounds}
 		}
 	}
+	var memory byteArena
+	plan.Ranges = make([]row.Range, 0, len(prefixes))
 	for _, prefix := range prefixes {
+		buffers := row.Range{Start: memory.allocateBuffer(len(prefix) + len(rest.Start)), End: memory.allocateBuffer(len(prefix) + len(rest.End))}
 		// A constant may be longer than any key.
-		if keys := appendRange(row.Range{}, prefix, rest); !keys.IsEmpty() && len(prefix) <= row.MaxKeyBytes {
+		if keys := appendRange(buffers, prefix, rest); !keys.IsEmpty() && len(prefix) <= row.MaxKeyBytes {
 			plan.Ranges = append(plan.Ranges, row.Range{Start: clipBound(keys.Start), End: clipBound(keys.End)})
 		}
 	}
@@ -101,6 +104,20 @@ func NewPlan(s *Select) (*Plan, error) {
 		plan.Filter = &Predicate{Operator: OperatorAnd, Children: p.conjuncts}
 	}
 	return plan, nil
+}
+
+// byteArena saves the thousands of key ranges of a join their allocations.
+type byteArena struct{ chunk []byte }
+
+// allocateBuffer returns an empty slice with a capacity of byteCount.
+func (a *byteArena) allocateBuffer(byteCount int) []byte {
+	const maxChunkBytes = 16 << 10
+	if cap(a.chunk)-len(a.chunk) < byteCount {
+		a.chunk = make([]byte, 0, max(2*byteCount, min(4*cap(a.chunk), maxChunkBytes)))
+	}
+	start := len(a.chunk)
+	a.chunk = a.chunk[:start+byteCount]
+	return a.chunk[start:start:len(a.chunk)]
 }
 
 // clipBound returns a valid bound with the same keys below it.
@@ -141,13 +158,15 @@ func (p *planner) extendPrefixes(prefixes [][]byte, index int) (extended [][]byt
 		return p.comparesPart(&conjunct, index) && conjunct.Operator <= OperatorEqual
 	}
 	var texts [][]byte
+	var memory byteArena
+	part := &p.schema.KeyParts[index]
 	for _, conjunct := range p.conjuncts {
 		if !isList(conjunct) {
 			continue
 		}
-		var common [][]byte
+		common := make([][]byte, 0, len(conjunct.Values))
 		for _, value := range conjunct.Values {
-			text, fits := p.schema.AppendPart(nil, index, value)
+			text, fits := p.schema.AppendPart(memory.allocateBuffer(part.Width+len(part.Separator)+len(value.GetText())), index, value)
 			if _, isListed := slices.BinarySearchFunc(texts, text, bytes.Compare); fits && (isListed || !isExtended) {
 				common = append(common, text)
 			}
@@ -157,6 +176,9 @@ func (p *planner) extendPrefixes(prefixes [][]byte, index int) (extended [][]byt
 	}
 	if !isExtended || len(prefixes)*len(texts) > max(maxProductCount, len(prefixes), len(texts)) {
 		return prefixes, false
+	}
+	if len(prefixes) == 1 && len(prefixes[0]) == 0 {
+		extended, prefixes = texts, nil
 	}
 	for _, prefix := range prefixes { // None is a prefix of another, so the results are sorted.
 		for _, text := range texts {

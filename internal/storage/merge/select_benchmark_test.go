@@ -140,15 +140,21 @@ func BenchmarkSelectOneDay(b *testing.B) {
 	}
 }
 
-// BenchmarkSelectRecent sums each meter's rows that are in no columnar block yet.
+// BenchmarkSelectRecent sums each meter's last day, before a compaction merges it with earlier ones.
 func BenchmarkSelectRecent(b *testing.B) {
 	readings, err := schema.Parse(schema.Definition{Key: "{meter:10}#{time:unix}", Columns: "meter bigint, time timestamptz, a numeric", Family: "m"})
 	require.NoError(b, err)
-	for _, set := range []readingSet{{name: "unflushed", fileCount: 1, readingCount: 96, isLive: true}, {name: "runs of 4", fileCount: 24, readingCount: 4}} {
+	for _, set := range []readingSet{
+		{name: "unflushed", fileCount: 1, readingCount: 96, isLive: true}, {name: "runs of 4", fileCount: 24, readingCount: 4},
+		{name: "runs of 32", fileCount: 3, readingCount: 32}, {name: "one file", fileCount: 1, readingCount: 96},
+	} {
 		set.meterCount, set.isDecimal = 2000, true
 		b.Run(set.name, func(b *testing.B) {
 			files, page := set.newStore(b), new(row.PageBuilder)
-			query := &aggregate.Select{Schema: readings, GroupKeys: []aggregate.Operand{{Column: 0}}, Aggregates: []aggregate.Aggregate{{Function: aggregate.FunctionSum, Column: 2}}}
+			query := &aggregate.Select{
+				Schema: readings, Filter: aggregate.NewTimeFilter(1, row.TimeRange{Start: firstReadingSeconds * 1e6}),
+				GroupKeys: []aggregate.Operand{{Column: 0}}, Aggregates: []aggregate.Aggregate{{Function: aggregate.FunctionSum, Column: 2}},
+			}
 			start, rowCount := getCPUTime(b), 0
 			for b.Loop() {
 				rowCount += files.runSelect(query, page)
