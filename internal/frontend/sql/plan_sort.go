@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
@@ -49,13 +50,44 @@ func compareRows(directions []direction, a, b []value.Value) int {
 	return 0
 }
 
-func (x *execution) sortRows(directions []direction, rows [][]value.Value) {
-	if len(directions) > 0 {
-		slices.SortFunc(rows, func(a, b []value.Value) int {
-			x.checkCanceled()
-			return compareRows(directions, a, b)
-		})
+// A rowSorter decides most comparisons by prefixes, which saves the cache misses of two rows.
+type rowSorter struct {
+	x          *execution
+	directions []direction
+	rows       [][]value.Value
+	// prefixes never decreases in the order of the rows' first values.
+	prefixes []uint64
+}
+
+func (s *rowSorter) Len() int { return len(s.rows) }
+
+func (s *rowSorter) Less(a, b int) bool {
+	if s.x.checkCanceled(); s.prefixes[a] != s.prefixes[b] {
+		return s.prefixes[a] < s.prefixes[b]
 	}
+	return compareRows(s.directions, s.rows[a], s.rows[b]) < 0
+}
+
+func (s *rowSorter) Swap(a, b int) {
+	s.rows[a], s.rows[b], s.prefixes[a], s.prefixes[b] = s.rows[b], s.rows[a], s.prefixes[b], s.prefixes[a]
+}
+
+func (x *execution) sortRows(directions []direction, rows [][]value.Value) {
+	if len(directions) == 0 || len(rows) < 2 {
+		return
+	}
+	prefixes, first := make([]uint64, len(rows)), directions[0]
+	for index, row := range rows {
+		prefix, exists := row[0].ComputeSortPrefix()
+		if !exists {
+			clear(prefixes)
+			break
+		}
+		if prefixes[index] = prefix; row[0].IsNull() && first.areNullsFirst || !row[0].IsNull() && first.isDescending {
+			prefixes[index] = ^prefix
+		}
+	}
+	sort.Sort(&rowSorter{x, directions, rows, prefixes})
 }
 
 // A rowLimit holds OFFSET and LIMIT. The zero value has neither.
@@ -213,8 +245,8 @@ func (n *distinctOnNode) pushConditions(b *builder, conditions []*expression) no
 	pushed, kept := splitKeyConditions(conditions, n.keys, n.listSlots())
 	n.input = n.input.pushConditions(b, pushed)
 	sorted := n.input
-	if sort, isSort := sorted.(*sortNode); isSort {
-		sorted = sort.input
+	if step, isSort := sorted.(*sortNode); isSort {
+		sorted = step.input
 	}
 	if scan, isScan := sorted.(*scanNode); isScan {
 		scan.keepFirstOfEach(n.keys, n.order)

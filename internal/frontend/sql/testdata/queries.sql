@@ -274,3 +274,7 @@ SELECT interval '1 day' * '2', now() + '1 day' > now()
 SELECT x, (SELECT x::text), (SELECT (SELECT x || '/' || y)) FROM (VALUES (1.0, 1), (1.00, 1), (1.0, 2), (NULL, 1), (1.0, 1), (NULL, 1)) v(x, y)
 SELECT meter_id, time FROM readings a WHERE kwh > (SELECT avg(kwh) FROM readings b WHERE b.meter_id = a.meter_id)
 SELECT i, sum(x) OVER w, avg(x) OVER w, max(x) OVER w, min(x) OVER w, count(x) FILTER (WHERE i % 3 > 0) OVER w FROM (SELECT i, round(nullif(i * 7 % 5, 2), i % 4) AS x FROM generate_series(1, 60) i) v WINDOW w AS (ORDER BY i ROWS BETWEEN 6 PRECEDING AND 1 FOLLOWING)
+SELECT i FROM (VALUES (1, 'NaN'::float8), (2, '-0'), (3, 0), (4, '-0'), (5, NULL), (6, '-Infinity'), (7, 'Infinity'), (8, -1e-300), (9, 'NaN')) v(i, x) ORDER BY x DESC NULLS LAST, i
+SELECT i FROM (VALUES (1, 9007199254740993), (2, 9007199254740992), (3, 0.30), (4, 0.3), (5, -0.1), (6, NULL), (7, 0.30), (8, -9007199254740993)) v(i, x) ORDER BY x NULLS FIRST, i
+SELECT i FROM (VALUES (1, 0.10000000000000003), (2, 0.1), (3, 0.100000000000000001), (4, 1e30), (5, 0.10000000000000000)) v(i, x) ORDER BY x, i DESC
+SELECT x FROM (VALUES ('abcdefghz'), ('abcdefgh'), (''), (NULL), ('abcdefgha'), ('ä')) v(x) ORDER BY x DESC

@@ -213,6 +213,28 @@ func Compare(a, b Value) int {
 	return schema.Compare(a.getScalar(), b.getScalar())
 }
 
+// ComputeSortPrefix returns a number that never decreases in the order of Compare, and is equal for equal values.
+func (v Value) ComputeSortPrefix() (prefix uint64, exists bool) {
+	const maxExactInteger, maxExactScale = 1 << 53, 18
+	float := v.GetFloat()
+	switch {
+	case v.IsNull() || v.kind == schema.TypeDouble && math.IsNaN(float):
+		return math.MaxUint64, true
+	case v.kind == schema.TypeText:
+		var first [8]byte
+		copy(first[:], v.GetText())
+		return binary.BigEndian.Uint64(first[:]), true
+	case v.object != nil || v.scale > maxExactScale || v.scale > 0 && (v.integer > maxExactInteger || v.integer < -maxExactInteger):
+		return 0, false
+	case v.kind != schema.TypeDouble: // One rounding keeps the order.
+		float = float64(v.integer) / float64(schema.GetPowerOfTen(int(v.scale)))
+	}
+	if float < 0 {
+		return ^math.Float64bits(float), true
+	}
+	return math.Float64bits(float) | 1<<63, true
+}
+
 // IsIdentical reports whether no function can distinguish two values of one type. 1.0 equals 1.00, but is not identical.
 func IsIdentical(a, b Value) bool {
 	if elements, isArray := a.object.([]Value); isArray {
