@@ -136,6 +136,9 @@ func init() {
 		})
 	}
 	DefineCast(value.Numeric, value.Float8, true, func(c *value.Context, a []value.Value) value.Value {
+		if float, isNearest := value.RoundToFloat(a[0]); isNearest {
+			return value.NewFloat(float)
+		}
 		return value.Float8.Parse(c, value.Numeric.Format(c, a[0]))
 	})
 	DefineCast(value.Float8, value.Numeric, false, func(c *value.Context, a []value.Value) value.Value {

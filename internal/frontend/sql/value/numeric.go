@@ -1,6 +1,7 @@
 package value
 
 import (
+	"bytes"
 	"math/big"
 	"strings"
 
@@ -25,10 +26,6 @@ func checkNumeric(result schema.Value) Value {
 		panic(Errorf(NumericValueOutOfRange, "value overflows numeric format, which has at most 1800 digits"))
 	}
 	return ConvertFromStored(result)
-}
-
-func (v Value) getLargeCoefficient() *big.Int {
-	return v.getScalar().GetLargeCoefficient(int(v.scale))
 }
 
 func parseNumeric(_ *Context, text string) Value {
@@ -100,16 +97,30 @@ func RoundToInteger(v Value) (integer int64, fits bool) {
 	return v.getScalar().GetCoefficient(0)
 }
 
+// RoundToFloat returns the double that is nearest to an integer, or to a numeric if one division finds that.
+func RoundToFloat(v Value) (float float64, isNearest bool) {
+	const maxExactInteger, maxExactScale = 1 << 53, 18
+	if v.object != nil || v.scale > maxExactScale || v.scale > 0 && (v.integer > maxExactInteger || v.integer < -maxExactInteger) {
+		return 0, false
+	}
+	return float64(v.integer) / float64(schema.GetPowerOfTen(int(v.scale))), true
+}
+
 // findLeadingGroup returns the exponent and the value of the first nonzero digit of v in base
 // 10,000, from which PostgreSQL estimates the magnitude of a result.
 func findLeadingGroup(v Value) (weight int, group int64) {
 	if IsZeroNumeric(v) {
 		return 0, 0
 	}
-	digits := strings.TrimPrefix(v.getLargeCoefficient().String(), "-")
+	coefficient := v
+	coefficient.scale = 0
+	digits := bytes.TrimPrefix(coefficient.getScalar().AppendDecimal(make([]byte, 0, 32)), []byte("-"))
 	exponent := len(digits) - int(v.scale) - 1
 	weight = int(DivideDown(int64(exponent), 4))
-	return weight, parseDigits((digits + "000")[:exponent-4*weight+1])
+	for _, digit := range append(digits, "000"...)[:exponent-4*weight+1] {
+		group = 10*group + int64(digit-'0')
+	}
+	return weight, group
 }
 
 // ChooseQuotientScale returns the scale of a / b in PostgreSQL: about 16 significant digits.

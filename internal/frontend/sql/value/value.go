@@ -215,7 +215,6 @@ func Compare(a, b Value) int {
 
 // ComputeSortPrefix returns a number that never decreases in the order of Compare, and is equal for equal values.
 func (v Value) ComputeSortPrefix() (prefix uint64, exists bool) {
-	const maxExactInteger, maxExactScale = 1 << 53, 18
 	float := v.GetFloat()
 	switch {
 	case v.IsNull() || v.kind == schema.TypeDouble && math.IsNaN(float):
@@ -224,10 +223,10 @@ func (v Value) ComputeSortPrefix() (prefix uint64, exists bool) {
 		var first [8]byte
 		copy(first[:], v.GetText())
 		return binary.BigEndian.Uint64(first[:]), true
-	case v.object != nil || v.scale > maxExactScale || v.scale > 0 && (v.integer > maxExactInteger || v.integer < -maxExactInteger):
-		return 0, false
-	case v.kind != schema.TypeDouble: // One rounding keeps the order.
-		float = float64(v.integer) / float64(schema.GetPowerOfTen(int(v.scale)))
+	case v.kind != schema.TypeDouble:
+		if float, exists = RoundToFloat(v); !exists {
+			return 0, false
+		}
 	}
 	if float < 0 {
 		return ^math.Float64bits(float), true
