@@ -111,3 +111,20 @@ func TestServerThatWasSilentShowsItsSpeedBeforeItsRegionsReturn(t *testing.T) {
 		f.requireRows()
 	})
 }
+
+func TestSlowServerThatWasSilentIsEvictedOnceItHasRegions(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 60, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.Fabric.Isolate("server-2")
+		f.waitUntil("its regions are reassigned", func() bool { return f.countRoutesOf("server-2") == 0 })
+		f.Fabric.Heal()
+		defer f.injectLatency(latencyFaults["throttle"], "server-2")()
+		time.Sleep(5 * time.Second)
+		f.KillServer("server-3")
+		f.waitUntil("it has regions", func() bool { return f.countRoutesOf("server-2") > 0 })
+		startTime := time.Now()
+		f.waitUntil("it is evicted", func() bool { return f.countRoutesOf("server-2") == 0 })
+		require.Less(t, time.Since(startTime), 5*time.Second)
+		f.requireRows()
+	})
+}

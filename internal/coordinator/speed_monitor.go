@@ -236,11 +236,15 @@ func (m *speedMonitor) newHealthCheck(ctx context.Context, server *pb.Server) fu
 	return func() bool { return checkMetric(slowSyncs) && checkMetric(slowResponses) }
 }
 
-// runStallChecks returns when server is not unproven, or ctx ends.
+// runStallChecks returns when server is not unproven, or ctx ends. It also returns when server fails a check
+// while it has regions, which another server's recovery can give it: only monitorLatency leads to an eviction.
 func (m *speedMonitor) runStallChecks(ctx context.Context, server *pb.Server) {
 	isUnproven, checkHealth := &m.health.loads.isUnproven, m.newHealthCheck(ctx, server)
 	for passedCount := 0; isUnproven.Get(server.ProcessId) && ctx.Err() == nil; {
 		if !checkHealth() {
+			if len(m.tracker.listOwnedRegions(server.Incarnation)) > 0 {
+				return
+			}
 			passedCount = 0
 			clock.Sleep(ctx, readmissionCheckInterval)
 		} else if passedCount++; passedCount == stallCheckCount {

@@ -85,6 +85,11 @@ var placementMutants = []mutant{
 		"coordinator", "ServerThatWasSilentShowsItsSpeed",
 	},
 	{
+		"a slow server that was silent is evicted once it has regions",
+		"coordinator/speed_monitor.go", "len(m.tracker.listOwnedRegions(server.Incarnation)) > 0", "false",
+		"coordinator", "SlowServerThatWasSilentIsEvicted",
+	},
+	{
 		"a slow server is fenced if its regions have better owners",
 		"coordinator/eviction.go", "return planner.Candidates[region.Route.ServerId].IsEligible", "return planner.Candidates[region.Route.ServerId] == nil",
 		"coordinator", "EvictedServerGetsItsRegionsBack",

@@ -99,6 +99,11 @@ var takeoverMutants = []mutant{
 		"cluster/lease", "OnlyDelaysThatSkipAHeartbeatRaiseTheTimeout",
 	},
 	{
+		"takeover: regions with an undecided tail open concurrently",
+		"server/prepare.go", " && prepared.opened.GetUndecidedLog() == 0", "",
+		"coordinator", "RegionsWithAnUndecidedTailOpenConcurrently",
+	},
+	{
 		"takeover: only a sealed log is read from memory",
 		"replication/logstore/read.go", "reader.acceptsRecent = s.sealed[incarnation]", "reader.acceptsRecent = true",
 		"replication/logstore", "OnlyASealedLogIsReadFromRecentBytes",
