@@ -91,8 +91,16 @@ func (p *poller) needsFirstProbe(ctx context.Context, polled *rpc.Client, watch 
 		return true
 	}
 	readCount := polled.GetReadCount() + watcher.GetReadCount()
-	return clock.Sleep(ctx, p.getStallTimeout()) && (p.waiterCount.Load() > 0 || p.hasExpiredStall.Load()) &&
-		(watch.watcher.Load() == nil || polled.GetReadCount()+watcher.GetReadCount() == readCount)
+	isUnconfirmed := func() bool {
+		return (p.waiterCount.Load() > 0 || p.hasExpiredStall.Load()) && (watch.watcher.Load() == nil || polled.GetReadCount()+watcher.GetReadCount() == readCount)
+	}
+	deadline, roundTrip := time.Now().Add(p.getStallTimeout()), p.getStallTimeout()/stallRoundTripCount
+	// If polled has stalled a request, its probe would lead to three more and a new poll. The watch makes those needless.
+	if clock.Sleep(ctx, time.Until(deadline)-roundTrip) && isUnconfirmed() && p.router.failedServers.IsSuspected(polled) &&
+		probeServer(ctx, watcher, roundTrip) != nil {
+		return ctx.Err() == nil
+	}
+	return clock.Sleep(ctx, time.Until(deadline)) && isUnconfirmed()
 }
 
 // serverWatch is the call of watchServer.

@@ -383,3 +383,25 @@ func TestClientKeepsItsConnectionToAFencedServerThatAnswers(t *testing.T) {
 		}
 	})
 }
+
+// Some clients have their poll on the silent server, and their watch reports its failover.
+func TestFailoverOfASilentServerMovesNoPoll(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		const clientCount, failoverDuration = 120, 80 * time.Millisecond
+		tables := openPollingTables(t, cluster, clientCount)
+		initialProbeCount, initialRequestCount := cluster.probeCount.Load(), countCatalogRequests(tables)
+		cluster.fabric.Isolate("server-2")
+		var group sync.WaitGroup
+		for _, table := range tables {
+			group.Go(func() { getConcurrently(t, table, []string{"b"}) })
+		}
+		time.Sleep(failoverDuration)
+		require.EqualValues(t, clientCount, cluster.probeCount.Load()-initialProbeCount)
+		require.Equal(t, initialRequestCount, countCatalogRequests(tables))
+		startTime := time.Now()
+		cluster.publishServer(2, false)
+		cluster.assignRange("b", "", 3, pb.RouteCause_ROUTE_CAUSE_FAILURE)
+		group.Wait()
+		require.Less(t, time.Since(startTime), 5*time.Millisecond)
+	})
+}
