@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 func countRoutePuts(txn *metastore.Txn) int {
@@ -63,16 +64,20 @@ func TestRegionsAreRecoveredAfterAHandoverThatCannotCommit(t *testing.T) {
 	})
 }
 
-func TestFlushesForStandbysPauseWhileAReplicaRestarts(t *testing.T) {
-	const serverCount, valueBytes = 4, 16 << 10
-	var isSlow atomic.Bool
-	delayFlushes := func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+// delayFlushes returns an interceptor that delays each commit of a single manifest while isSlow is set.
+func delayFlushes(isSlow *atomic.Bool, delay time.Duration) memkv.Interceptor {
+	return func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
 		if isSlow.Load() && len(txn.Puts) == 1 && strings.HasPrefix(txn.Puts[0].Key, "manifest/") {
-			time.Sleep(500 * time.Millisecond)
+			time.Sleep(delay)
 		}
 		return apply()
 	}
-	runCluster(t, memcluster.Options{ServerCount: serverCount, Interceptor: delayFlushes}, serverCount*60, func(t *testing.T, f *fixture) {
+}
+
+func TestFlushesForStandbysPauseWhileAReplicaRestarts(t *testing.T) {
+	const serverCount, valueBytes = 4, 16 << 10
+	var isSlow atomic.Bool
+	runCluster(t, memcluster.Options{ServerCount: serverCount, Interceptor: delayFlushes(&isSlow, 500*time.Millisecond)}, serverCount*60, func(t *testing.T, f *fixture) {
 		f.pauseBalancer()
 		value := make([]byte, valueBytes)
 		rand.Read(value)

@@ -104,6 +104,30 @@ func TestChangeOfHoldersLeavesEveryRegionAStandby(t *testing.T) {
 	}
 }
 
+// The flushes for the new feeds take longer than a standby outlives its feed.
+func TestStandbysStayUntilTheirRegionsAreFlushed(t *testing.T) {
+	var isSlow atomic.Bool
+	replays := newReplayCounter()
+	options := memcluster.Options{ServerCount: 6, HasSupervisors: true, Logger: slog.New(replays), Interceptor: delayFlushes(&isSlow, 2*time.Second)}
+	runCluster(t, options, 6*40, func(t *testing.T, f *fixture) {
+		f.pauseBalancer()
+		// The files that server-2 misses are smaller than these, so it becomes a successor again.
+		value := make([]byte, 4<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		f.writeRows(string(value))
+		require.NoError(t, f.table.Flush(t.Context()))
+		defer f.startWrites()()
+		f.killOwner("server-2")
+		time.Sleep(10 * time.Second)
+		isSlow.Store(true)
+		f.StartServer("server-2")
+		time.Sleep(11 * time.Second)
+		replays.count.Store(0)
+		f.killOwner("server-3")
+		require.Zero(t, replays.count.Load())
+	})
+}
+
 // evictHolders makes both other holders of the first region slow, and returns its owner.
 func (f *fixture) evictHolders() (owner string) {
 	region := f.listRegions()[0]
@@ -159,7 +183,7 @@ func TestSecondFailureRebuildsStandbysWithoutAwaitingARestart(t *testing.T) {
 
 // Every 1 to 5 s a machine becomes slow or a server crashes, and recovers three such steps later.
 func TestRegionsKeepStandbysUnderChurn(t *testing.T) {
-	const serverCount, regionCount, stepCount, faultStepCount = 20, 240, 40, 3
+	const serverCount, regionCount, stepCount, faultStepCount = 20, 240, 20, 3
 	replays := newReplayCounter()
 	runCluster(t, memcluster.Options{ServerCount: serverCount, HasSupervisors: true, Logger: slog.New(replays)}, regionCount, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()

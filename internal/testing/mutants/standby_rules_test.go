@@ -6,7 +6,7 @@ var standbyMutants = []mutant{
 	{
 		"a usable standby stays when another server becomes the successor",
 		"server/standby_feeds.go", "case isUsable:", "case false:",
-		"coordinator", "ChangeOfHoldersLeavesEveryRegionAStandby",
+		"coordinator", "StandbysStayUntilTheirRegionsAreFlushed",
 	},
 	{
 		"a recovery selects the reported standby",
