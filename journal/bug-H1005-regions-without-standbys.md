@@ -1,9 +1,10 @@
-# H1005: regions lack a standby for seconds after each change of their holders
+# H1005: regions lacked a standby for seconds after each change of their holders
 
-Status: not reproduced by a test, and not fixed. It was seen on 60 servers, and its cause is inferred from their logs and the code.
+Status: fixed. The figures after the fix are from cluster tests.
 
 - **Found by:** the logs of 60 machines with 8,000 regions of 40 MB and 4,000 clients, at db6ba24d. Their hosts withheld 40 to 80% of some machines' time.
-- **Symptom:** A paused server's 167 regions were assigned in 88 ms, but 39 had no standby, and took about 900 ms to replay its log. Later, servers that had just been readmitted took 1 to 4.5 s for such regions.
-- **Cause:** The successor is a function of the holders that are live and not slow, so a failure, an eviction and a readmission each change it. The owner then drops the old feed, and the new one needs a flush. That waits 5 s while a holder is down or the region is displaced, and then for the background budget. In the 2.5 s before this pause, one peer had been fenced and had registered again, and two servers had been readmitted. A move in progress also starts no feed, and [moves lasted for minutes](bug-B1001-replica-moves-accumulate.md).
-- **Not tried:** An owner could keep its feed to a healthy holder until the new one is complete. The leader would then have to learn who has the standby, which it now computes.
-- **Related:** Six of 60 clean stops ended with "too few servers are live and active", as when both other holders of a region are slow or down. Such regions are recovered without a standby.
+- **Symptom:** A paused server's 167 regions were assigned in 88 ms, but 39 had no standby, and took about 900 ms to replay its log. Six of 60 clean stops ended with "too few servers are live and active". At 74eea8e2, 67 regions of a fenced server had two slow holders; they replayed for 390 ms, and then [stalled for 4 s](bug-H1090-remote-reads-wait-for-one-holder.md).
+- **Cause:** The successor was a function of the holders that are live and not slow. Each return and readmission changed it, the owner dropped a working feed, and the leader selected a server whose standby did not exist yet. The flush for the new feed waited up to 7 s for a restart, and then behind copies. A region with two slow or absent holders had no successor.
+- **Fix:** The owner reports where the standby is, keeps a usable one, and may put one on a server that is no holder. See [standbys under churn](standbys.md#under-churn).
+- **Test:** `coordinator/standby_churn_test.go`, and five mutants.
+- **Remainder:** A region has no standby for about a second after its takeover, and for about three after its successor's failure; for five to six if nothing else has failed. The leader avoids a server for a minute after an impairment, which the owners do not learn, so their standbys on it are useless for that long.

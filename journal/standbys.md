@@ -53,7 +53,7 @@ Only the chosen ones were built. The figures of the others are derived.
 | | Successors that already hold the log | Saves the network copy and the 2% of sending and retaining, but not the inserts or the memory. A segment has two peers, so each would take half of a failed server's load instead of a twelfth, and would need all of its files. The log could no longer leave a lagging peer. A replica also does not know which records have three copies. |
 | | A smaller log | At the control's 1.6 to 3.2 ms per MiB, 20 ms allow 6 to 12 MiB: a flush of under 100 KiB from each region, more than once a minute. A cap of 32 to 64 MiB already raised simulated write amplification to between 8 and 10. Files would still open cold. |
 | | Keep the records unparsed until the takeover | Saves most of the CPU, but inserts are half of a replay. |
-| Choice of the successor | **Rendezvous hashing over the replica set** | No stored state, so a new leader knows it too. A disagreement costs a replay. |
+| Choice of the successor | **Rendezvous hashing over the replica set** | No stored state, so a new leader knows it too. A disagreement costs a replay, so the owner now [reports its choice](#under-churn). |
 | | Stored in the manifest, by load | Better balance, for a manifest commit per change. |
 | Starting a standby | **Flush the region** | No code that reads a live log. Inherited regions need that flush anyway. A feed that starts with its region needs none. |
 | | Replay the live log | The first design. After one failure, every peer's whole log would be read again, with truncation racing against it. |
@@ -117,6 +117,39 @@ No step dominates. Two changes were tried in alternating runs, with no failed re
 | The same, with one transaction for all successors | | 54, 61, 76; 65, 87, 76 |
 
 Not built: the owner could send the manifests and the log's final state with its request to prepare, which saves two reads. The second read of the manifests is what proves ownership, so removing it needs a new safety argument.
+
+## Under churn
+
+Where some machines are always slow, the holders of a region change every few seconds, and [standbys were missing](bug-H1005-regions-without-standbys.md) when they were needed. `TestRegionsKeepStandbysUnderChurn` has 20 servers and 240 regions with writes. Every 1 to 5 s a machine becomes slow or a server crashes, and recovers three steps later. Each row is six seeds of 40 steps, in simulated time, and adds to the one above. Evictions were handovers then.
+
+| | Region-seconds with a standby | Recovered regions without one, of about 1,490 | Flushes |
+| --- | --- | --- | --- |
+| Before | 89.4 to 91.3% | 120 | 4,616 |
+| The owner reports the standby's server, keeps a usable standby, and never awaits a restart | 95.4 to 96.3% | 68 | 4,740 |
+| A region without a healthy holder has its standby on any healthy server; a restart is awaited after a single failure | 98.1 to 98.6% | 52 | 5,055 |
+| The owner prefers holders of most of the files, and the leader no longer checks that | 98.0 to 98.6% | 13 | 5,057 |
+
+The test's files are so small that a holder often lacks most of their bytes, which overstates the last step. The copied bytes rose from 3.1 to 4.4 MB.
+
+- **The report** is up to 2 s old, and a standby outlives its feed by 8 s. So the old standby is valid until the leader knows of the new one, and one feed for each region is enough. Without a report, as after an election, the leader computes the successor.
+- **A usable standby stays** for 10 s after another server has become the successor, and then until the turn of its flush. That gains only 0.5 points above. It matters when the flushes take over 8 s, as for thousands of regions.
+- **The wait for a restart** was first removed, but a restart of 2 s then copied files. It now applies only while no server is slow and at most one is down.
+- **The flush's step of the background budget** was in the class of moves, behind a chunk of every copy and preload. It is now in that of flushes. This was not measured.
+- **A clean stop** hands a region to a server outside its replica set if that has the standby, and changes the set as a recovery does.
+
+| Not built | Reason |
+| --- | --- |
+| A standby on both other holders | No gap after one failure, but another 7% of CPU time and 320 MiB, always |
+| A standby that stays for good | A restarted server would keep none, and its peers up to twice their share |
+| The successor in the manifest | A commit for each feed that starts without a flush |
+| The leader asks the holders at the takeover | The plan would wait for the slowest of them |
+| A replay that skips the flushed start of the log | The oldest of several regions needs nearly all of it. On 60 machines a replay took 250 to 400 ms. |
+
+### The share of a successor
+
+One server had 298 regions, 2.2 times the mean. The planner alone does not get there: after 3 to 9 of 60 servers had failed in turn, with 0 to 7 racks, the highest count was 1.15 to 1.36 times the survivors' mean in the median of 30 draws, and 1.59 at most. The likely cause is a returning server: it owned nothing, so it received the regions without a healthy holder, and then its own. The choice by load now counts the regions that are to return, the standbys of such regions are spread by hashing, and a clean stop respects the limit of 1.45 times.
+
+That limit cannot hold for a region with one healthy holder. If two servers of a copyset are absent, the third owns all of its regions, which are half of a share.
 
 ## Limits
 
