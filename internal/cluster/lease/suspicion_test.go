@@ -156,17 +156,6 @@ func TestTimeoutFollowsTheObservedDelays(t *testing.T) {
 	})
 }
 
-func TestOnlyDelaysThatSkipAHeartbeatRaiseTheTimeout(t *testing.T) {
-	for delay, expectedTimeout := range map[time.Duration]time.Duration{
-		tickInterval - time.Millisecond: minSilenceTimeout,
-		tickInterval:                    minSilenceTimeout + delayFactor*tickInterval,
-	} {
-		timeout := silenceTimeout{duration: minSilenceTimeout}
-		timeout.addTick(tickInterval + delay)
-		require.Equal(t, expectedTimeout, timeout.duration, "delay=%v", delay)
-	}
-}
-
 func TestNeedlessTakeoverMakesTheReplicasCautiousForAWhile(t *testing.T) {
 	for stall, expectedTimeout := range map[time.Duration]time.Duration{200 * time.Millisecond: 450 * time.Millisecond, 4 * time.Second: minSilenceTimeout} {
 		runCluster(t, func(c *testCluster) {

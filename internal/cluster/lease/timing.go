@@ -35,9 +35,6 @@ const (
 	minSilenceTimeout = 50 * time.Millisecond
 	maxSilenceTimeout = 1500 * time.Millisecond
 	delayFactor       = 4
-	// A delay below minCountedDelay skips no heartbeat. Any loaded server has such delays, and they do not
-	// predict a silence of its machine. See journal/failover-at-peak-load.md.
-	minCountedDelay = tickInterval
 	// maxCalmTimeout covers the delays of a busy server on a calm network.
 	maxCalmTimeout = 100 * time.Millisecond
 	// decayTickCount gives a peak delay a half-life of 2 s.
@@ -105,9 +102,6 @@ func (t *silenceTimeout) addTick(now time.Duration) {
 	// A grant is late from a tick after the next heartbeat. A stall can also fall between two.
 	delay := max(now-t.grantTime-getHeartbeatInterval(t.duration), now-t.tickTime) - tickInterval
 	delay, t.tickTime = min(delay, (maxSilenceTimeout-minSilenceTimeout)/delayFactor), now
-	if delay < minCountedDelay {
-		delay = 0
-	}
 	if t.holdDownTime > 0 {
 		delay, t.holdDownTime = max(delay, assumedPeakDelay), t.holdDownTime-tickInterval
 	}

@@ -94,11 +94,6 @@ var takeoverMutants = []mutant{
 		"replication/wal", "DoesNotWaitForTheSilentWriter",
 	},
 	{
-		"takeover: a delay that skips a heartbeat raises the timeout",
-		"cluster/lease/timing.go", "if delay < minCountedDelay {", "if delay <= minCountedDelay {",
-		"cluster/lease", "OnlyDelaysThatSkipAHeartbeatRaiseTheTimeout",
-	},
-	{
 		"takeover: regions with an undecided tail open concurrently",
 		"server/prepare.go", " && prepared.opened.GetUndecidedLog() == 0", "",
 		"coordinator", "RegionsWithAnUndecidedTailOpenConcurrently",
