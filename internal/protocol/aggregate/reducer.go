@@ -196,14 +196,30 @@ func (r *Reducer) findCell(column int) *cellInput {
 
 // ReduceRow implements row.Reducer.
 func (r *Reducer) ReduceRow(buffer []byte, source *row.Row) []byte {
-	return r.ReduceRecords(buffer, source.Layout, []row.Record{{Key: source.Key, Data: source.Data}})
+	record := row.Record{Key: source.Key, Data: source.Data}
+	if r.enterLayout(source.Layout); r.isFull {
+		return buffer
+	}
+	if r.hasGroups() && r.countGatherableRows() > 0 && r.gatherRecord(&record, true) {
+		r.ValidRowCount++
+		return buffer
+	}
+	r.output = buffer
+	r.reduceGatheredRows()
+	r.reduceRecord(&record)
+	return r.output
+}
+
+func (r *Reducer) enterLayout(layout []byte) {
+	if len(r.cells) > 0 && r.Query == nil && string(layout) != string(r.layout) {
+		r.locateCells(layout)
+	}
 }
 
 // ReduceRecords implements merge.RecordReducer.
 func (r *Reducer) ReduceRecords(buffer, layout []byte, records []row.Record) []byte {
-	if r.output = buffer; len(r.cells) > 0 && r.Query == nil && string(layout) != string(r.layout) {
-		r.locateCells(layout)
-	}
+	r.output = buffer
+	r.enterLayout(layout)
 	for keys := &r.keys; len(records) > 0 && !r.isFull; {
 		count := r.gatherRecords(records)
 		if count == 0 {

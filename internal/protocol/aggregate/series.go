@@ -84,33 +84,23 @@ func (r *Reducer) parseSeriesKey(key []byte) (variable int64, isInSeries bool) {
 	return int64(number) * r.shape.multiplier, isValid
 }
 
+// countGatherableRows returns how many more rows the batch can take.
+func (r *Reducer) countGatherableRows() int {
+	if keys := &r.keys; !keys.isLocated || !keys.isInside {
+		return 0
+	}
+	return r.series.maxGatheredCount - r.series.gatheredCount
+}
+
 // gatherRecords takes the leading records that continue the series, and returns their number. With groups, they stay in the batch.
 func (r *Reducer) gatherRecords(records []row.Record) (count int) {
-	s, keys := &r.series, &r.keys
-	if records = records[:min(len(records), s.maxGatheredCount-s.gatheredCount)]; len(records) == 0 || !keys.isLocated || !keys.isInside {
+	records = records[:min(len(records), r.countGatherableRows())]
+	if len(records) == 0 || !r.hasGroups() && (len(records) < minBatchRowCount || r.isOverBudget()) {
 		return 0
 	}
-	if !r.hasGroups() && (len(records) < minBatchRowCount || r.isOverBudget()) {
-		return 0
-	}
-	reachesBoundary := len(records) == 1 || keys.hasPassed(records[len(records)-1].Key, keys.boundary)
-	for ; count < len(records); count++ {
-		record := &records[count]
-		variable, isInSeries := r.parseSeriesKey(record.Key)
-		if !isInSeries || reachesBoundary && keys.hasPassed(record.Key, keys.boundary) || !r.gatherCells(record.Data) {
-			break
-		}
-		if s.gatheredCount++; s.gatheredCount == 1 {
-			r.runs = append(r.runs[:0], keyRun{first: variable})
-		}
-		switch run := &r.runs[len(r.runs)-1]; {
-		case run.first+run.step*int64(run.count) == variable:
-			run.count++
-		case run.count == 1:
-			run.step, run.count = variable-run.first, 2
-		default:
-			r.runs = append(r.runs, keyRun{first: variable, count: 1})
-		}
+	reachesBoundary := r.keys.hasPassed(records[len(records)-1].Key, r.keys.boundary)
+	for count < len(records) && r.gatherRecord(&records[count], reachesBoundary) {
+		count++
 	}
 	if r.hasGroups() {
 		r.ValidRowCount += count
@@ -120,10 +110,15 @@ func (r *Reducer) gatherRecords(records []row.Record) (count int) {
 	return count
 }
 
-// gatherCells sets the element of each cell's gatheredNumbers at gatheredCount, and reports whether it could.
-func (r *Reducer) gatherCells(rest []byte) bool {
-	index := r.series.gatheredCount
-	for _, cell := range r.series.gatheredCells {
+// gatherRecord adds a row of the series to the batch, and reports whether it has.
+func (r *Reducer) gatherRecord(record *row.Record, reachesBoundary bool) bool {
+	s, keys := &r.series, &r.keys
+	variable, isInSeries := r.parseSeriesKey(record.Key)
+	if !isInSeries || reachesBoundary && keys.hasPassed(record.Key, keys.boundary) {
+		return false
+	}
+	rest := record.Data
+	for _, cell := range s.gatheredCells {
 		var value []byte
 		if cell.skippedCount >= 0 {
 			value, rest = row.SkipColumns(rest, cell.skippedCount)
@@ -143,10 +138,21 @@ func (r *Reducer) gatherCells(rest []byte) bool {
 		if !isNumber {
 			return false
 		}
-		if index == len(cell.gatheredNumbers) {
+		if s.gatheredCount == len(cell.gatheredNumbers) {
 			cell.gatheredNumbers = append(cell.gatheredNumbers, 0)
 		}
-		cell.gatheredNumbers[index] = number
+		cell.gatheredNumbers[s.gatheredCount] = number
+	}
+	if s.gatheredCount++; s.gatheredCount == 1 {
+		r.runs = append(r.runs[:0], keyRun{first: variable})
+	}
+	switch run := &r.runs[len(r.runs)-1]; {
+	case run.first+run.step*int64(run.count) == variable:
+		run.count++
+	case run.count == 1:
+		run.step, run.count = variable-run.first, 2
+	default:
+		r.runs = append(r.runs, keyRun{first: variable, count: 1})
 	}
 	return true
 }

@@ -33,9 +33,9 @@ func (r *RecordRun) AcceptRecord(record *row.Record, flags row.Flags, minTimesta
 	return len(record.Data) > 0 && r.restBytes >= 0 && flags&r.excludedFlags == 0 && minTimestamp >= r.minTimestamp && (len(r.end) == 0 || bytes.Compare(record.Key, r.end) < 0)
 }
 
-// takesRecords reports whether the page's reducer can take the stored records of c.layout.
+// takesRecords reports whether the page's reducer can take several rows.
 func (c *rowCopier) takesRecords() bool {
-	return c.recordReducer != nil && c.plan.keepsAllColumns() && !c.merger.isReverse()
+	return c.recordReducer != nil && !c.merger.isReverse()
 }
 
 // reduceEntries passes the entries [start, end) of batch, which have c.layout.
@@ -52,15 +52,21 @@ func (c *rowCopier) reduceEntries(batch *Batch, start, end int) {
 }
 
 func (c *rowCopier) reduceRecords(records []row.Record) {
-	byteCount := 0
+	byteCount, isProjected := 0, !c.plan.keepsAllColumns()
+	c.projectedData = c.projectedData[:0]
 	for index := range records {
 		if c.combiner.selection.KeysOnly {
 			records[index].Data = nil
+		} else if start := len(c.projectedData); isProjected {
+			c.stored.Data = records[index].Data
+			c.projectedData = c.stored.AppendProjectedData(c.projectedData, c.plan.isKept)
+			records[index].Data = c.projectedData[start:]
 		}
 		byteCount += records[index].GetSize()
 	}
 	c.page.ExtendPage(c.recordReducer.ReduceRecords(c.page.GetBuffer(), c.pageLayout, records), len(records), byteCount)
 	clear(records) // They would keep a flushed memtable alive.
+	c.stored.Data = nil
 }
 
 // reduceDeltas is copyDeltas for a winner whose delta is copyable.
