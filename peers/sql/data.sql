@@ -9,13 +9,16 @@ SELECT range AS meter_id, 'S-' || range AS serial, floor(draw(range, 0, 1) * get
   CASE WHEN draw(range, 0, 2) < 0.8 THEN 'home' WHEN draw(range, 0, 2) < 0.95 THEN 'shop' ELSE 'plant' END AS tariff
 FROM range(getvariable('meter_count'));
 
+-- Unlike a range, a table is read on all cores.
+CREATE TEMPORARY TABLE meter_days AS
+SELECT range % getvariable('meter_count') AS meter_id, range // getvariable('meter_count') AS day FROM range(getvariable('meter_count') * getvariable('day_count'));
+
 -- On each day, one in 20 meters loses a tenth of its readings, and one in 1,000 loses all.
 CREATE TABLE readings AS
 SELECT meter_id, convert_quarter(quarter) AS time, (-ln(draw(meter_id, quarter, 3)) * (0.05 + draw(meter_id, 0, 4) / 3))::DECIMAL(9, 3) AS kwh,
   (221 + 9 * (draw(meter_id, quarter, 5) + draw(meter_id, quarter, 6)))::DECIMAL(4, 1) AS volts,
   CASE WHEN draw(meter_id, quarter, 7) < 0.02 THEN 'E' ELSE 'A' END AS quality
-FROM (SELECT range // 96 % getvariable('meter_count') AS meter_id, range // 96 // getvariable('meter_count') AS day, 96 * day + range % 96 AS quarter
-  FROM range(96::BIGINT * getvariable('meter_count') * getvariable('day_count')))
+FROM (SELECT meter_id, day, 96 * day + unnest(range(96)) AS quarter FROM meter_days)
 WHERE draw(meter_id, day, 8) > 0.05 OR draw(meter_id, day, 8) > 0.001 AND draw(meter_id, quarter, 9) > 0.1;
 
 CREATE TABLE events AS
