@@ -212,7 +212,10 @@ func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
 	}
 	var before, load, gets, after openLoop
 	before.offerCalls(b, call, capacity/5, calmDuration)
-	stopProbe, previousCPUTime := f.startLatencyProbe(), getCPUTime(b)
+	previousCPUTime, stopProbe := getCPUTime(b), func() (_, _ time.Duration) { return 0, 0 }
+	if *overloadCoreCount > 0 { // Its puts would take a large part of one core.
+		stopProbe = f.startLatencyProbe()
+	}
 	var group sync.WaitGroup
 	group.Go(func() { load.offerCalls(b, call, *overloadFactor*capacity, *overloadDuration) })
 	group.Go(func() { gets.offerCalls(b, get, getRate, *overloadDuration) })
@@ -228,8 +231,9 @@ func (f *fixture) measureOverload(b *testing.B, call, get startCall) {
 	group.Wait()
 	goodput := float64(load.successCount.Load()-firstHalfCount) / time.Since(start).Seconds()
 	b.ReportMetric((getCPUTime(b)-previousCPUTime).Seconds()/overloadDuration.Seconds(), "caller-cores")
-	otherProcessP99, _ := stopProbe()
-	b.ReportMetric(otherProcessP99.Seconds()*1000, "other-process-get-p99-ms")
+	if p99, _ := stopProbe(); p99 > 0 {
+		b.ReportMetric(p99.Seconds()*1000, "other-process-get-p99-ms")
+	}
 	peakRate = max(peakRate, goodput)
 	b.ReportMetric(100*goodput/peakRate, "goodput-%")
 	new(openLoop).offerCalls(b, call, capacity/5, calmDelay)

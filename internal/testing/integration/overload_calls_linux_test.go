@@ -42,7 +42,7 @@ func drawStoredKey() []byte {
 	const keyCount = writerCount * overloadRowsPerRegion
 	keys := joinStoredKeys()
 	keyBytes := len(keys) / keyCount
-	return keys[rand.IntN(keyCount)*keyBytes:][:keyBytes:keyBytes]
+	return keys[(1+rand.IntN(keyCount-1))*keyBytes:][:keyBytes:keyBytes] // The latency probe writes the first row.
 }
 
 // drawStoredRange returns rowCount rows, which may be in two regions.
