@@ -22,8 +22,8 @@ import (
 const (
 	// maxCallCount bounds the calls in progress. Further ones get errTooManyCalls.
 	maxCallCount = 10_000
-	// The gateway is full from fullCallCount calls. If it stays so while minTurnoverCount succeed, which in a stall none
-	// does, reads are shed for sheddingDuration, from maxSheddingCallCount calls.
+	// The gateway is full from fullCallCount calls. If it stays so during a turnover of minTurnoverCount, which a stall
+	// lacks, reads are shed for sheddingDuration, from maxSheddingCallCount calls.
 	fullCallCount, minTurnoverCount        = maxCallCount * 9 / 10, 2 * maxCallCount
 	maxSheddingCallCount, sheddingDuration = 1000, 5 * time.Second
 	// They are also shed after half of their timeout in the socket, and once that has happened, after maxSheddingDelay.
@@ -54,8 +54,8 @@ func newRefusal(err error) refusal {
 
 // overloadControl decides which calls to refuse.
 type overloadControl struct {
-	// callCount is the number of calls in progress.
-	callCount, successCount atomic.Int64
+	// callCount counts the calls in progress, and turnoverCount those that have succeeded or that a queue has refused.
+	callCount, turnoverCount atomic.Int64
 
 	mutex         sync.Mutex
 	reads, writes shedder
@@ -67,14 +67,14 @@ type overloadControl struct {
 type shedder struct {
 	// Until these times the gateway counts as full, sheds, and has late calls.
 	fullEnd, sheddingEnd, lateEnd time.Time
-	// fullSuccessCount is successCount when it became full.
-	fullSuccessCount int64
+	// fullTurnoverCount is turnoverCount when it became full.
+	fullTurnoverCount int64
 }
 
 // load is what a call finds at its arrival.
 type load struct {
-	callCount, successCount int64
-	readDelay, timeout      time.Duration
+	callCount, turnoverCount int64
+	readDelay, timeout       time.Duration
 }
 
 // checkCall is a pingconn.CheckCall. An attempt with a cookie has begun, and passes.
@@ -84,7 +84,7 @@ func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
 		return nil
 	}
 	// A handler can outlast its stream.
-	current := load{max(call.OpenCallCount, s.callCount.Load()), s.successCount.Load(), call.ReadDelay, cmp.Or(call.Timeout, client.DefaultTimeout)}
+	current := load{max(call.OpenCallCount, s.callCount.Load()), s.turnoverCount.Load(), call.ReadDelay, cmp.Or(call.Timeout, client.DefaultTimeout)}
 	var refusal refusal
 	switch isShed := s.shouldShed(current, isRead); {
 	case isShed && isRead:
@@ -125,9 +125,9 @@ func (s *shedder) shouldShed(current load, now time.Time) bool {
 	}
 	if current.callCount >= fullCallCount {
 		if !now.Before(s.fullEnd) && !now.Before(s.sheddingEnd.Add(overloadMemory)) {
-			s.fullSuccessCount = current.successCount
+			s.fullTurnoverCount = current.turnoverCount
 		}
-		if s.fullEnd = now.Add(overloadMemory); current.successCount-s.fullSuccessCount >= minTurnoverCount {
+		if s.fullEnd = now.Add(overloadMemory); current.turnoverCount-s.fullTurnoverCount >= minTurnoverCount {
 			s.sheddingEnd = now.Add(sheddingDuration)
 		}
 	}

@@ -23,7 +23,7 @@ func TestOnlyALastingOverloadShedsReads(t *testing.T) {
 			requireStatus(t, codes.Unavailable, "calls are in progress", readRows()) // No call succeeds, as in a stall.
 			time.Sleep(overloadMemory / 2)
 		}
-		f.adapter.successCount.Add(minTurnoverCount)
+		f.adapter.turnoverCount.Add(minTurnoverCount)
 		requireStatus(t, codes.ResourceExhausted, "overloaded", readRows())
 
 		f.adapter.callCount.Store(maxSheddingCallCount)
@@ -74,7 +74,7 @@ func TestShedWriteHasAnUnknownOutcomeAndAnAttemptWithACookiePasses(t *testing.T)
 		for range 2 { // The first round is evidence for reads, and the second for writes.
 			time.Sleep(writeSheddingDelay)
 			require.NoError(t, f.mutateRow(t.Context(), "k1", putText))
-			f.adapter.successCount.Add(minTurnoverCount)
+			f.adapter.turnoverCount.Add(minTurnoverCount)
 			requireStatus(t, codes.ResourceExhausted, "overloaded", getError(receiveAll(f.data.ReadRows(t.Context(), &bigtablepb.ReadRowsRequest{TableName: tableName}))))
 		}
 		requireStatus(t, codes.Unknown, "the gateway is overloaded", f.mutateRow(t.Context(), "k2", putText))

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
@@ -31,6 +32,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -258,8 +260,8 @@ func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.
 	admitted := &admittedStream{stream, ctx, s.budget.Requests.NewReservation(), &s.bulkLimiter}
 	defer admitted.memory.Release()
 	err := handler(service, admitted)
-	if err == nil {
-		s.successCount.Add(1)
+	if err == nil || status.Code(err) == codes.ResourceExhausted || rpc.IsShed(err) {
+		s.turnoverCount.Add(1)
 	}
 	if ctx.Err() != nil && convertError(err).Code() == codes.Unavailable {
 		return cmp.Or(authorizeCluster(ctx, pb.Right_RIGHT_NONE), err)
