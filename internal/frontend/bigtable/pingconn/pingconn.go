@@ -58,11 +58,10 @@ type Conn struct {
 	peerSettings
 	filter *callFilter
 	// readErr follows the filtered bytes.
-	readErr     error
-	wasReadFull bool
-	received    frameScanner
-	backlog     readBacklog
-	openTime    time.Time
+	readErr  error
+	received frameScanner
+	backlog  readBacklog
+	openTime time.Time
 
 	sendTimes sendTimes
 	// probeTimer is nil before StartProbing.
@@ -142,12 +141,8 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		if c.readErr != nil {
 			return 0, c.readErr
 		}
-		if !c.wasReadFull {
-			time.Sleep(c.filter.takeReadPause())
-		}
 		var length int
 		length, c.readErr = c.readFrames(buffer)
-		c.wasReadFull = length == len(buffer)
 		c.filter.filterFrames(buffer[:length], c.backlog.delay)
 	}
 	return c.filter.filtered.Read(buffer)

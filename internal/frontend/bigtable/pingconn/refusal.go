@@ -26,9 +26,6 @@ const (
 	priorityBytes, resetFrameBytes    = 5, frameHeaderBytes + errorCodeBytes
 	// invalidField is an HPACK literal with an empty name.
 	invalidField = "\x00\x00\x00"
-	// A connection whose reads find fewer than minRefusedBatchSize refused calls pauses between them, within these bounds.
-	minRefusedBatchSize        = 32
-	minReadPause, maxReadPause = time.Millisecond, 100 * time.Millisecond
 	// A header block that begins with a table size update matches sizeUpdatePrefix in the bits of sizeUpdateMask.
 	sizeUpdateMask, sizeUpdatePrefix = 0xe0, 0x20
 )
@@ -90,9 +87,6 @@ type callFilter struct {
 	// carriedBlocks are those of carriedCalls, which were refused since the last carrier.
 	carriedBlocks []byte
 	carriedCalls  []refusedCall
-	// refusedCount counts the refusals since takeReadPause, and readPause is its last result.
-	refusedCount int
-	readPause    time.Duration
 }
 
 func newCallFilter(checkCall CheckCall, openCallCount *atomic.Int64) *callFilter {
@@ -196,26 +190,11 @@ func (f *callFilter) flushCarrier() {
 		return
 	}
 	carrierID := f.carriedCalls[0].streamID
-	f.refusedCount += len(f.carriedCalls)
 	f.refusedCalls.Store(carrierID, slices.Clone(f.carriedCalls))
 	f.filtered.Write(appendHeadersHeader(f.filtered.AvailableBuffer(), carrierID, len(invalidField)+len(f.carriedBlocks)))
 	f.filtered.WriteString(invalidField)
 	f.filtered.Write(f.carriedBlocks)
 	f.carriedBlocks, f.carriedCalls = f.carriedBlocks[:0], f.carriedCalls[:0]
-}
-
-// takeReadPause returns the time before the next read. The system calls of a single refusal would cost a third of a get.
-func (f *callFilter) takeReadPause() time.Duration {
-	switch {
-	case f.refusedCount > 0 && f.refusedCount < minRefusedBatchSize:
-		f.readPause = min(max(2*f.readPause, minReadPause), maxReadPause)
-	case f.readPause >= 2*minReadPause:
-		f.readPause /= 2
-	default:
-		f.readPause = 0
-	}
-	f.refusedCount = 0
-	return f.readPause
 }
 
 func appendRefusals(frames []byte, calls []refusedCall) []byte {

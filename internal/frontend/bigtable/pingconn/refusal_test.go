@@ -228,20 +228,3 @@ func TestRefusalsAreWrittenWithTheResetOfTheirCarrierAtEverySplit(t *testing.T) 
 		require.Equal(t, slices.Concat(ping, firstRefusal, appendRefusals(nil, []refusedCall{{3, testRefusal}}), ping), base.takeWritten(), "offset=%d", offset)
 	}
 }
-
-func TestOnlyReadsWithFewRefusalsArePaused(t *testing.T) {
-	filter := newTestFilter()
-	takePauses := func(refusedCount int) (pauses []time.Duration) {
-		for range 10 {
-			filter.refusedCount = refusedCount
-			pauses = append(pauses, filter.takeReadPause())
-		}
-		return pauses
-	}
-	require.Zero(t, slices.Max(takePauses(0)))
-	for _, refusedCount := range []int{0, minRefusedBatchSize} {
-		pauses := takePauses(1)
-		require.Equal(t, []time.Duration{minReadPause, maxReadPause}, []time.Duration{pauses[0], pauses[9]})
-		require.Zero(t, takePauses(refusedCount)[9])
-	}
-}
