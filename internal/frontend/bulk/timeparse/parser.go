@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
@@ -63,7 +64,7 @@ type Parser struct {
 	pattern pattern
 	// layouts has the most recently matched layout first.
 	layouts []timeLayout
-	// sharesLayouts is set while a copy of the parser may read layouts.
+	// sharesLayouts is set while another parser may read layouts.
 	sharesLayouts bool
 
 	// inferredOrder is the order of inferredFrom, the first date that had only one.
@@ -106,7 +107,7 @@ func NewParser(options Options) (*Parser, error) {
 	}
 	switch format {
 	case "":
-		parser.layouts = listTimeLayouts()
+		parser.layouts, parser.sharesLayouts = getDefaultLayouts(), true
 	case UnixSeconds, UnixMilliseconds:
 	default:
 		hasLiteralUTC, zoneErr := checkLiteralZone(format, location)
@@ -128,6 +129,9 @@ func (p *Parser) Clone() *Parser {
 
 // GetChangeCount increases whenever a time changes how later ones are read.
 func (p *Parser) GetChangeCount() int { return p.changeCount }
+
+// getDefaultLayouts spares each file of a data set the 3,000 concatenations.
+var getDefaultLayouts = sync.OnceValue(listTimeLayouts)
 
 func listTimeLayouts() (layouts []timeLayout) {
 	addLayouts := func(dateAndClock string) {
