@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -139,23 +141,28 @@ func (p *resultPrinter) printCSV(fields [][]byte) error {
 
 // printObject keeps the order of the columns, and every digit of a number.
 func (p *resultPrinter) printObject(fields [][]byte) error {
-	members := make([]string, len(fields))
+	line := append(p.output.AvailableBuffer(), '{')
 	for index, field := range fields {
 		column := p.columns[index]
 		if p.rowCount == 1 && slices.ContainsFunc(p.columns[:index], func(earlier sql.Column) bool { return earlier.Name == column.Name }) {
 			return value.Errorf(value.AmbiguousColumn, "two columns are named %q, so a JSON object would lose one; rename it with AS", column.Name)
 		}
-		name, _ := json.Marshal(column.Name)
+		if index > 0 {
+			line = append(line, ',')
+		}
+		line, _ = jsontext.AppendQuote(line, column.Name) // It replaces invalid UTF-8.
+		line = append(line, ':')
 		switch {
 		case field == nil:
-			field = []byte("null")
+			line = append(line, "null"...)
 		case column.Type == value.Boolean:
-			field, _ = json.Marshal(field[0] == 't')
+			line = strconv.AppendBool(line, field[0] == 't')
 		case column.Type.Category != value.NumericCategory || !json.Valid(field):
-			field, _ = json.Marshal(string(field))
+			line, _ = jsontext.AppendQuote(line, field)
+		default:
+			line = append(line, field...)
 		}
-		members[index] = string(name) + ":" + string(field)
 	}
-	_, err := fmt.Fprintf(p.output, "{%s}\n", strings.Join(members, ","))
+	_, err := p.output.Write(append(line, "}\n"...))
 	return err
 }
