@@ -82,6 +82,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Tracing the failovers that missed their targets](failover-traces.md)
 - [A takeover in one small transaction](constant-time-takeover.md)
 - [Why a crash slowed the survivors' regions](crash-herd.md)
+- [A failure at peak load](failover-at-peak-load.md)
 - [Slow machines](slow-machines.md)
 - [One health state and one decision](server-health.md)
 - [One client's scans and the others](fair-clients.md)

@@ -1,6 +1,6 @@
 # Slow machines
 
-**Decision.** The leader screens every server with probes, and examines a late one beside five peers. A server that is consistently four times slower, and not busy, is marked in its record and [hands its regions over](#handover-instead-of-a-fence). They return after a probation.
+**Decision.** The leader screens every server with probes, and examines a late one beside five peers. A server that is consistently four times slower, and not busy, is marked in its record and [fenced](#the-fence-again). Its regions return after a probation.
 
 ## Problem
 
@@ -106,3 +106,24 @@ Six servers had the load of `kobalt-tenth` from 4,000 TLS clients, and 56 MiB of
 **On one machine the handover has about twice the slow reads, and no shorter longest one.** The slow server answers for a second longer, and each client needs one more redirect from it. The fence's cost on separate machines does not show here, so only a run there can show a gain. If it does not, the next thing to try is a fence after which clients keep their connections.
 
 A first version flushed each region a second time before its pause, as other moves do. On a slow server new writes arrive during that flush, so it was dropped without a measurement.
+
+## The fence again
+
+On 60 machines, 35 of 58 evictions by handovers ended in a fence. In a later run they stalled reads for 150 ms to 1.3 s. 491ca4e0 removes the handovers of f90da572, and since 9bd54528 and 46c2c2e3 a client keeps its connection to a fenced server that answers a probe.
+
+Six servers on five cores of a busy machine had 800 regions, 1,200 TLS clients and a quarter of the rates of `kobalt-tenth`, for 90 s. A script stopped each server and its supervisor for 14% of the time, for exponential periods of 6 ms. One server, another every 15 s, was stopped for half of the time, for 20 to 80 ms. The probation was cut to 4 s, so that a run had six evictions and their returns. The variants took turns.
+
+| Of 564,000 reads | Handovers | Fence | Fence, with new connections | No eviction |
+| --- | --- | --- | --- | --- |
+| Over 10 ms | 35,852; 37,464; 40,067 | 31,498; 27,853; 29,572 | 35,134; 36,986 | 54,981 |
+| Over 100 ms | 1,343; 1,206; 1,560 | 205; 200; 99 | 773; 494 | 0 |
+| Longest, ms | 268; 306; 518 | 327; 165; 148 | 562; 318 | 91 |
+| Over 10 ms in the 3 s after an eviction: median; worst | 2,201; 3,408 | 1,146; 1,626 | 1,378; 2,860 | |
+
+Three seconds have about 600 slow reads with no slow server in service, and 1,800 with one. So a handover costs more than leaving the server for those seconds, and a fence less. A further run of the committed code had 34,792, 120 and 181. Without eviction no read exceeded the longest stop, but nearly twice as many were slow.
+
+**Detection costs more than either mechanism.** With exponential stops of 40 ms instead, three evictions came after 4, 23 and 15 s, at 500 slow reads a second: one round with a single long stop ends the comparison. The mean latency over the whole second would find such a machine sooner. It was not built, because on 60 machines the six worst servers had only 19% of the slow reads, and 27 evictions already occurred.
+
+## A return after a silence
+
+In that later run, servers from which the hosts withheld 30 to 50% of the time were fenced as silent. They registered again at once, and their regions began to return half a second later. The withholding went on for 15 s or more in five of six such cases. Such a process now passes four consecutive checks of a probation first, which take 2.2 s (8a01a723, [3741ac60](bug-H1231-silent-server-is-not-evicted.md)). After a minute its regions return anyway unless it is evicted, so that only the limit on evictions keeps machines out for long. A new leader does not know of the silence. Only a simulated test shows the effect.
