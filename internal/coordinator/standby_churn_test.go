@@ -183,7 +183,7 @@ func TestSecondFailureRebuildsStandbysWithoutAwaitingARestart(t *testing.T) {
 
 // Every 1 to 5 s a machine becomes slow or a server crashes, and recovers three such steps later.
 func TestRegionsKeepStandbysUnderChurn(t *testing.T) {
-	const serverCount, regionCount, stepCount, faultStepCount = 20, 240, 20, 3
+	const serverCount, regionCount, stepCount, faultStepCount = 20, 240, 40, 3
 	replays := newReplayCounter()
 	runCluster(t, memcluster.Options{ServerCount: serverCount, HasSupervisors: true, Logger: slog.New(replays)}, regionCount, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
