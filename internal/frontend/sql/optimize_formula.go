@@ -45,7 +45,8 @@ func (n *scanNode) addFormula(e *expression) int {
 		return len(n.columns) + index
 	}
 	var formula aggregate.Formula
-	isKnown := e.isConstant && !hasSubquery(e)
+	// A literal is evaluated before any row anyway. Any other constant could fail although a CASE guards it.
+	isKnown := e.isLiteral || isParameter(e) || isIntegerCast(e) && isParameter(e.arguments[0])
 	if !e.isConstant && e.operation == callOperation {
 		formula, isKnown = formulasByName[e.function.Name]
 	}
@@ -68,9 +69,15 @@ func (n *scanNode) addFormula(e *expression) int {
 	return len(n.columns) + len(n.formulas) - 1
 }
 
+func isParameter(e *expression) bool { return e.isConstant && e.operation == slotOperation }
+
+func isIntegerCast(e *expression) bool {
+	return e.isCallOf(function.CastName) && len(e.arguments) == 1 && slices.Contains([]*value.Type{value.Int2, value.Int4, value.Int8}, e.arguments[0].resultType)
+}
+
 // addFormulaOperand may return an index that ValidateFormulas refuses.
 func (n *scanNode) addFormulaOperand(e *expression) int {
-	if e.isCallOf(function.CastName) && len(e.arguments) == 1 && e.arguments[0].resultType == value.Int8 && !e.isConstant {
+	if isIntegerCast(e) && !e.isConstant {
 		return n.findColumn(e.arguments[0])
 	}
 	if column := n.findColumn(e); column >= 0 {

@@ -278,3 +278,5 @@ SELECT i FROM (VALUES (1, 'NaN'::float8), (2, '-0'), (3, 0), (4, '-0'), (5, NULL
 SELECT i FROM (VALUES (1, 9007199254740993), (2, 9007199254740992), (3, 0.30), (4, 0.3), (5, -0.1), (6, NULL), (7, 0.30), (8, -9007199254740993)) v(i, x) ORDER BY x NULLS FIRST, i
 SELECT i FROM (VALUES (1, 0.10000000000000003), (2, 0.1), (3, 0.100000000000000001), (4, 1e30), (5, 0.10000000000000000)) v(i, x) ORDER BY x, i DESC
 SELECT x FROM (VALUES ('abcdefghz'), ('abcdefgh'), (''), (NULL), ('abcdefgha'), ('ä')) v(x) ORDER BY x DESC
+SELECT sum(CASE WHEN $1::numeric <> 0 THEN kwh + 1 / $1::numeric END), max(CASE WHEN $1::numeric <> 0 THEN kwh * (1 / $1::numeric) END) FROM readings -- parameters: 0
+SELECT meter_id, time FROM readings WHERE kwh * $1::int + $2 > 9 ORDER BY kwh - $2 DESC, 1, 2 LIMIT 5 -- parameters: 4|0.25
