@@ -137,8 +137,11 @@ The test's files are so small that a holder often lacks most of their bytes, whi
 - **The flush's step of the background budget** was in the class of moves, behind a chunk of every copy and preload. It is now in that of flushes. This was not measured.
 - **A clean stop** hands a region to a server outside its replica set if that has the standby, and changes the set as a recovery does.
 
+**Real processes do not show the gain in time.** Six servers with 70 MiB of log each shared four cores; two were throttled, and a third was killed 12 s later. Its longest read was 18, 31 and 41 ms before, and 46, 39 and 43 after, in alternating runs. Two later runs, with evictions by a fence, replayed no region at the kill, although 17 went to a server without their files. But their two evictions were under 0.2 s apart, so 16 and 17 regions of the second had no standby yet, and reads took up to 594 and 743 ms.
+
 | Not built | Reason |
 | --- | --- |
+| An eviction that waits for the standbys after the previous one | The slow server would delay all its reads for another second or two, to save a third of them 600 ms |
 | A standby on both other holders | No gap after one failure, but another 7% of CPU time and 320 MiB, always |
 | A standby that stays for good | A restarted server would keep none, and its peers up to twice their share |
 | The successor in the manifest | A commit for each feed that starts without a flush |
