@@ -34,6 +34,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Columnar blocks and key runs](columnar-blocks.md)
 - [Runs, patches and time ranges in the merge](runs-and-patches.md)
 - [The speed of reads from columnar files](read-speed.md)
+- [The speed of columnar blocks](speed-of-columnar-blocks.md)
 - [The targets of sorted file 4 and time windows](targets-of-sorted-file-4.md)
 - [Block cache: segments that the collector frees](block-cache.md)
 - [Choosing compactions](compaction-policy.md)

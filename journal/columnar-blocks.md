@@ -1,5 +1,7 @@
 # Columnar blocks and key runs
 
+[Later work](speed-of-columnar-blocks.md) changed the headers, the ends of blocks, and rows with column tombstones.
+
 ## Problem
 
 Version 3 of the sorted file stored 2.3 to 8.5 times the entropy of meter readings, and kept 1.4 bytes in memory for each stored row. Years of readings fitted neither the disk nor the memory of a server. A prototype had shown that a columnar block comes within 8% of the floor, but it validated nothing and had no index.

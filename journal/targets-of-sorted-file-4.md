@@ -1,48 +1,39 @@
 # The targets of sorted file 4 and time windows
 
-The sizes, the writes, seven years and the uploads meet their targets. Three targets for CPU time are missed on rows of eight integers, by 10 to 35%. Some reads are over 10% slower than in release 0.5.0.
+The sizes, the writes, remote scans, seven years and the uploads meet their targets. The aggregate of integers misses its target by a third, and some gets by a tenth. Gets, and some writes, are over 10% slower than in release 0.5.0. [The last changes](speed-of-columnar-blocks.md) say what stands in the way.
 
 ## Method
 
-Sizes are exact. Times are the engine's CPU time on one core of a busy Intel machine, from `BenchmarkReadings` in `merge` and `BenchmarkFile` in `sstable`. Each is the lowest of 180 short runs in three rounds, or of at least 36 for the inputs without a target. **The slowest runs took 1.7 to 3.5 times as long.** Uncached files are in memory, so their figures omit the system call.
-
-An idle AMD EPYC machine gave these times, in ns a row, in three alternating runs of 200 ms. They are means, so they exceed the lowest times below, and the aggregate of decimal text **misses** its target there.
-
-| | ab3b0656 | fbcaef70 |
-| --- | --- | --- |
-| Aggregate with 1% corrected: integers | 13.8–19.6 | 12.1–14.4 |
-| Decimal text | 9.5–10.4 | 9.0–10.1 |
-| Remote scan with 1% corrected: integers | 39–49 | 29–30 |
-| Decimal text | 13.6–15.0 | 7.6–9.0 |
-| Aggregate of uncached integers (`first_aggregate`); `aggregate` | None; 34–38 | 15.8–17.7; 26–29 |
-| Unflushed: aggregate; remote scan | 193–239; 178–242 | 174–224; 168–170 |
+Sizes are exact. Times are the engine's CPU time, from `BenchmarkReadings` in `merge`, and `BenchmarkFile` and `BenchmarkBacklog` in `sstable`. An idle AMD EPYC machine ran 5aec11a5 and release 0.5.0 alternately, three times for 600 ms, eight benchmarks at once. Each time is the median, with the range. Uncached files are in memory, so their figures omit the system call.
 
 ## Targets
 
 | Measure | Target | Measured | |
 | --- | --- | --- | --- |
-| Bytes a row: ingested; written live | 9; 12.5 | 7.98; 11.43 | Met |
-| London's readings as decimal text | 1.6 | [1.26](columnar-blocks.md#result) | Met |
-| Resident bytes a row, regular keys | 0.15 | 0.02 to 0.03; 0.14 with 5% absent | Met |
-| Cached aggregate with 1% corrected, ns a row | 9 | Decimal text 8.4; integers 12.1 | Met; **missed** |
-| The same from disk | 20 | 14.1, or 16.3 if the cache admits the blocks | Met |
-| Scan for a remote client with 1% corrected, ns a row | 25 | Decimal text 7.6; integers 27.9 | Met; **missed** |
-| Cached get, µs | 2 | Decimal text 1.2; long series 1.8 | Met |
-| The same with 5% absent; with 96 readings a meter | 2 | 2.4; 2.5 | **Missed** |
+| Bytes a row: ingested; written live | 9; 12.5 | 8.04; 11.48 | Met |
+| London's readings as decimal text, by `import --bulk` | 1.6 | 1.27 | Met |
+| Resident bytes a row, regular keys | 0.15 | 0.02 to 0.04; 0.14 with 5% absent | Met |
+| Cached aggregate with 1% corrected, ns a row: integers | 9 | 12.2 (12.0–12.9) | **Missed** |
+| The same: decimal text | 9 | 9.5 (8.4–13.9); in three more runs 8.5 (7.9–12.0) | **Not shown**: met in three of six runs |
+| Integers from disk: read once; if the cache admits the blocks | 20 | 16.1 (15.4–17.4); 21.1 (19.5–23.7) | Met; **missed** |
+| Scan for a remote client with 1% corrected, ns a row: integers; decimal text | 25 | 18.9 (18.1–19.0); 5.6 (5.4–8.5) | Met |
+| The same for integers from disk | 25 | 28.1 (27.8–28.6) | **Missed** |
+| Cached get, µs: decimal text; long series | 2 | 1.3 (1.3–1.5); 1.9 (1.7–2.2) | Met; met in two of three runs |
+| The same with 5% absent; with 96 readings a meter | 2 | 2.1 (2.0–2.1); 2.2 (2.0–2.3) | **Missed** |
 | Writes of a row under a TTL of five years | 12 | [8.1 to 8.6](time-windows.md#result), in a model | Met |
 | The same with deletions and a deadline of 90 days | 40 | 26 to 27 | Met |
 | A time range that matches nothing | No data block | `TestTimeRangeReadsOnlyWhatCanSupplyOrHideACell` | Met |
 | Irregular rows, and 32 unmerged files | At most 10% worse than 0.5.0 | [Below](#against-release-050) | Sizes met; times **partly missed** |
 | Seven years: calm read p99; longest read at the crash; memory | 1.5 ms; 60 ms; the budget's margin | [1.01; 13; 994 of 1,024 MiB](time-windows.md#seven-years-on-real-servers), 89 files a region | Met, one run |
 | The log's cap, slots, descriptors, scheduler and journal directory | Follow the machine | [Built](time-windows.md#the-scheduler) | Met |
-| Snapshots | No quota of the metastore | [1 GiB of manifests](time-windows.md#snapshots-of-many-files): about 15 snapshots of seven years | **Missed** |
+| Snapshots | No quota of the metastore | [1 GiB of manifests](time-windows.md#snapshots-of-the-three-targets): 2 to 15 snapshots of seven years, beside the bases | **Missed**, but each target fits |
 | Erasure | A week, or the table's deadline | Built | Met |
 | A soak through many windows | Disk, files and p99 level off | [They do](time-windows.md#a-soak) | Met |
 | Versions 1 to 3, fuzzers, and both codecs in the model and the simulation | | [Reviewed](review-of-0.6.0-storage.md) | Met |
 | Batched rows a second on a server: beside reads; alone | 13,300; 133,000 | [Both held](time-windows.md#uploads) | Met, one run each |
 | Sizing for three targets | From measured costs | [Derived](time-windows.md#sizing) | Met |
 
-Imports are [not cut by window](time-windows.md#seven-years-on-real-servers). These inputs have no target:
+The lines from seven years on are from earlier commits. Imports are [not cut by window](time-windows.md#seven-years-on-real-servers). These inputs have no target, and their times are the lowest of a busy Intel machine at fbcaef70:
 
 | ns a row | Aggregate | With a schema | Remote scan |
 | --- | --- | --- | --- |
@@ -52,6 +43,26 @@ Imports are [not cut by window](time-windows.md#seven-years-on-real-servers). Th
 | One scan of 96 rows | | | 70; as plain records 82 |
 
 ## Against release 0.5.0
+
+Each figure is the ratio of the medians. Cached blocks of 0.5.0 are decoded, which is its best state, and holds for an eighth of its cache. Bold figures exceed the limit, which is 1.1, or 1.0 for reads of 32 files. An asterisk marks those whose ranges do not overlap: equal code differed by up to 1.7 times here too. Only clients of earlier releases get long scans as plain records.
+
+| Rows | Size | Write | Compact | Get | Newest row | Plain scan: 96 rows; long | Remote scan: 96 rows; long |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| JSON | 0.95 | 0.91 | 0.93 | **1.16** | 0.82 | 0.81; 0.84 | 0.90; 0.87 |
+| Random blobs | 0.99 | 1.05 | 0.95 | 1.06 | 0.89 | 0.83; 0.90 | 0.81; 0.90 |
+| Random keys | 1.00 | **1.45**\* | **1.34** | **1.21** | **1.14**\* | 0.88; 0.90 | 0.89; 0.86 |
+| Wide rows | 1.00 | 0.75 | 1.02 | 1.05 | 0.96 | 1.04; 1.02 | 1.06; 1.03 |
+| Three versions | 0.98 | 1.03 | 1.05 | 0.92 | 1.02 | **1.12**\*; 1.06 | 1.03; 1.02 |
+| 10% row tombstones | 0.95 | 1.01 | 1.06 | 0.94 | 0.87 | 0.83; 0.87 | 0.82; 0.88 |
+| 1% column tombstones | 0.46 | **1.14**\* | 1.10 | **1.57**\* | **1.29**\* | 0.98; 0.71 | 0.38; 0.14 |
+| 32 files with a few readings of each meter | 1.00 | | 0.92 | **1.26** | 0.98 | 0.99; **1.01** | 0.98; 0.95 |
+| 32 files with a day of some meters | 1.00 | | **1.23**\* | **1.35**\* | 0.82 | 0.68; 0.81 | 0.73; 0.97 |
+| Eight integers, which have no limit | 0.47 | 1.08 | 1.18 | 1.63 | 1.19 | 1.25; 1.34 | 0.39; 0.04 |
+| Decimal text, which has none | 0.16 | 0.61 | 0.92 | 1.14 | 0.98 | 1.78; 4.42 | 0.34; 0.02 |
+
+Writes of random keys took 431 ns in these three runs, but 276 to 286 in three runs beside fewer other benchmarks, against 249 to 300 for 0.5.0. On the Intel machine, with both releases at once on one core, those writes took 1.04 to 1.15 times as long, and the lowest times of gets were 0.95 to 1.2 times those of 0.5.0 for random keys and for 32 files.
+
+### Before the last changes
 
 The same benchmark ran on both releases [at the same time on one core](read-speed.md#recent-rows-and-corrections-in-pages). Each figure is the ratio of CPU time, and a range has repetitions. Cached blocks of 0.5.0 are decoded, which is its best state. Scans return plain records. The long scans of the last three lines, and the short one with column tombstones, ran alternately instead: a long scan yields a shared core, and then takes 1.4 times the CPU of 0.5.0 with a few readings in each file, up to 1.2 with uploads, and 2.5 with column tombstones.
 

@@ -118,6 +118,23 @@ Up to 3,000 regions, the restored tables had every row. **At 8,000, in both runs
 
 At 8,000 the collection of files failed 107 times: a listing waits for a scan of the metastore, and had 5 s. Its timeout now doubles, and it no longer holds the coordinator's lock.
 
+### Snapshots of the three targets
+
+The regions and files are from the model above, with each target's appends and TTL. The bytes follow from the sizes above. A purge replaces every file, so snapshots on its two sides share none.
+
+| Target | Regions; mean files | One snapshot, MB: stored; in memory | Snapshots that fit: at least; if they share all files |
+| --- | --- | --- | --- |
+| 139 days | 8,000; 13 | 10; 62 | 17; 68 |
+| Seven years, written live | 8,000; 91 | 73; 345 | 3; 15 |
+| The same, seven years after an import of seven | 16,000; 91 | 146; 690 | 2; 8 |
+| National operator, with its first 139 days imported or not | 8,000; 19 | 15; 84 | 12; 65 |
+
+Each also has room for its seven bases, though with only 5% to spare in the third line. So the limits stay: a terabyte of disk holds only two unshared copies of a server's seven years anyway.
+
+The arithmetic found one fault. The limit on memory counted the bases, which nobody can drop. Across two purges, those of seven years take 1.2 GB, and every snapshot and backup would then have been refused. A snapshot is now refused for memory only if the others would exceed the limit without the bases too (`TestBasesLeaveRoomForThreeSnapshotsOfSevenYears`). Coordinators then hold up to 2.3 GB, or 3.8 in the third line. None of this was run.
+
+The same model bounds what uncut imports cost the targets. Seven imported years take 16,000 regions instead of 8,000, and a row is written 9.2 times instead of 8.4. The national operator keeps 8,000 regions, and 7.3 writes.
+
 ### The causes at 8,000 regions
 
 Profiles of that table, on four servers of 4 GiB and five shared cores, with compaction paused. Each figure is one run.
