@@ -16,7 +16,7 @@ A model reviewer who wrote none of them read the standbys that survive a return 
 
 - 498 simulation seeds from 149000 on, 250 of them with only stops, crashes, slow machines, cuts and lost standbys.
 - 70 in-memory clusters of 6 to 8 servers. Three times in each, both other holders of a region were throttled, drained or killed, and then its owner was killed, stopped or isolated. Every callback increment and the read after it had the exact count, and took at most 1.5 s together. In 30 of them, an eviction was a fence.
-- Six runs of `verify` on real processes: two in the invariants build, one through a gateway, and three during an upgrade from 0.5.0. The tests of `.ci/upgrade` passed while an eviction was still a handover.
+- Seven runs of `verify` on real processes: two in the invariants build, one through a gateway, and four during an upgrade from 0.5.0. `.ci/upgrade` passed with both kinds of eviction.
 
 The simulation has at most six servers and no direct writes. So it should seldom reach a standby outside the replica set, and never reads a log from memory.
 
