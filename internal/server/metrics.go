@@ -18,26 +18,30 @@ import (
 
 // requestMetrics are the request path's own measurements.
 type requestMetrics struct {
-	registry, latencyRegistry, tableRegistry *prometheus.Registry
+	registry, tableRegistry *prometheus.Registry
+	// latencies has the histograms below by operation.
+	latencies map[string]*metrics.LatencyHistogram
 
-	getLatency, shortScanLatency, scanLatency, writeLatency prometheus.Observer
+	getLatency, shortScanLatency, scanLatency, writeLatency *metrics.LatencyHistogram
 	redirects, refusals                                     prometheus.Counter
 }
 
 func newMetrics(server *Server) *requestMetrics {
-	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    metrics.Prefix + "request_duration_seconds",
-		Help:    "Time that a get, scan page or row write takes in the server, with its wait in the queue, whether or not it succeeds.",
-		Buckets: metrics.ListLatencyBounds(),
-	}, []string{"operation"})
+	registry, latencies := metrics.NewRegistry(server.sampleComponents), map[string]*metrics.LatencyHistogram{}
+	for _, operation := range []string{"get", "short_scan", "scan", "write"} {
+		latencies[operation] = metrics.NewLatencyHistogram("request_duration_seconds",
+			"Time that a get, scan page or row write takes in the server, with its wait in the queue, whether or not it succeeds.",
+			metrics.Label{Name: "operation", Value: operation})
+		registry.MustRegister(latencies[operation])
+	}
 	m := &requestMetrics{
-		registry:         metrics.NewRegistry(server.sampleComponents),
-		latencyRegistry:  prometheus.NewRegistry(),
+		registry:         registry,
+		latencies:        latencies,
 		tableRegistry:    metrics.NewPlainRegistry((&tableSampler{server: server}).sampleTables),
-		getLatency:       latency.WithLabelValues("get"),
-		shortScanLatency: latency.WithLabelValues("short_scan"),
-		scanLatency:      latency.WithLabelValues("scan"),
-		writeLatency:     latency.WithLabelValues("write"),
+		getLatency:       latencies["get"],
+		shortScanLatency: latencies["short_scan"],
+		scanLatency:      latencies["scan"],
+		writeLatency:     latencies["write"],
 		redirects: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metrics.Prefix + "redirects_total", Help: "Requests for a region of another server.",
 		}),
@@ -45,16 +49,15 @@ func newMetrics(server *Server) *requestMetrics {
 			Name: metrics.Prefix + "queue_refusals_total", Help: "Requests refused because the request queue was full.",
 		}),
 	}
-	m.registry.MustRegister(latency, m.redirects, m.refusals)
-	m.latencyRegistry.MustRegister(latency)
+	m.registry.MustRegister(m.redirects, m.refusals)
 	return m
 }
 
 // observeLatency counts a request that began at startTime, or earlier in the queue, and ended
 // with err. It omits an attempt that starts again from the queue or with more memory.
-func (c *caller) observeLatency(latency prometheus.Observer, startTime time.Time, err error) {
+func (c *caller) observeLatency(latency *metrics.LatencyHistogram, startTime time.Time, err error) {
 	if err == nil || !errors.Is(err, region.ErrWouldBlock) && !errors.Is(err, admission.ErrExhausted) {
-		latency.Observe(time.Since(cmp.Or(c.queueTime, startTime)).Seconds())
+		latency.ObserveLatency(time.Since(cmp.Or(c.queueTime, startTime)))
 	}
 }
 
@@ -65,15 +68,9 @@ func (s *Server) GetMetrics() prometheus.Gatherer {
 
 // gatherLatencies returns the request duration histograms by operation.
 func (m *requestMetrics) gatherLatencies() map[string]*pb.LatencyHistogram {
-	families, _ := m.latencyRegistry.Gather() // Gathering plain histograms cannot fail.
 	latencies := map[string]*pb.LatencyHistogram{}
-	for _, metric := range families[0].Metric {
-		var counts []uint64
-		var cumulativeCount uint64
-		for _, bucket := range metric.Histogram.Bucket {
-			counts, cumulativeCount = append(counts, bucket.GetCumulativeCount()-cumulativeCount), bucket.GetCumulativeCount()
-		}
-		latencies[metric.Label[0].GetValue()] = &pb.LatencyHistogram{BucketCounts: append(counts, metric.Histogram.GetSampleCount()-cumulativeCount)}
+	for operation, histogram := range m.latencies {
+		latencies[operation] = &pb.LatencyHistogram{BucketCounts: histogram.ListBucketCounts()}
 	}
 	return latencies
 }

@@ -22,12 +22,6 @@ const TableLabel = "table"
 // ConsumerLabel is the name of the label that holds the name of a consumer of a table's changes.
 const ConsumerLabel = "consumer"
 
-// LatencyBucketCount is the number of bounded buckets in a request latency histogram.
-const LatencyBucketCount = 24
-
-// ListLatencyBounds returns the upper bounds of those buckets, in seconds.
-func ListLatencyBounds() []float64 { return prometheus.ExponentialBuckets(1e-6, 2, LatencyBucketCount) }
-
 // Label distinguishes the series of one metric.
 type Label struct{ Name, Value string }
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -27,15 +28,15 @@ const (
 // Account is one client's usage. It is safe for concurrent use.
 type Account struct {
 	Name           string
-	operationCount atomic.Uint64
 	limiter        atomic.Pointer[rate.Limiter]
 	isClosed       atomic.Bool
+	operationCount processors.StripedCounter
 }
 
 // Charge counts operations that have been done. They may exceed the limit, which then
 // refuses later ones for longer.
 func (a *Account) Charge(operationCount int) {
-	a.operationCount.Add(uint64(operationCount))
+	a.operationCount.AddCount(uint64(operationCount))
 	if limiter := a.limiter.Load(); limiter != nil {
 		for now := time.Now(); operationCount > 0; operationCount -= limiter.Burst() {
 			limiter.ReserveN(now, min(operationCount, limiter.Burst()))
@@ -110,7 +111,7 @@ func (l *Ledger) ListBusiest() []*pb.ClientUsage {
 	}
 	rates := map[string]float64{}
 	for name, account := range l.accounts {
-		if operationCount := account.operationCount.Swap(0); operationCount > 0 {
+		if operationCount := account.operationCount.TakeCount(); operationCount > 0 {
 			rates[name] = float64(operationCount) / window.Seconds()
 		} else if account.limiter.Load() == nil {
 			account.isClosed.Store(true)
