@@ -48,8 +48,6 @@ type eventLoop struct {
 	// first and last delimit the FIFO of readyCount connections.
 	first, last *loopConn
 	readyCount  int
-	// hasUnpolledEvents is set after a poll that filled its buffer, until a worker begins the next.
-	hasUnpolledEvents bool
 	// workerCount excludes the waiter, and the workers that have detached or stalled.
 	workerCount int
 	hasWaiter   bool
@@ -124,7 +122,6 @@ func (l *eventLoop) setConnection(descriptor uintptr, conn *loopConn) {
 // The methods of eventLoop below require its mutex, except runWatchdog.
 
 func (l *eventLoop) dispatchEvents(buffer *eventBuffer, now time.Duration) {
-	l.hasUnpolledEvents = buffer.count == maxEventCount
 	for _, event := range buffer.events[:buffer.count] {
 		if int(event.Fd) < len(l.conns) {
 			prefetch.LoadObject(l.conns[event.Fd])
@@ -262,9 +259,6 @@ func (w *loopWorker) runWorker() {
 		switch isSliceOver := now >= w.sliceEndTime; {
 		case isSliceOver && l.leavesManyProcessors():
 			w.sliceEndTime = now + minSliceDuration
-		case l.hasUnpolledEvents && l.readyCount <= maxEventCount/2 && !isSliceOver:
-			// The kernel serializes polls. If the FIFO ran empty first, all workers would wait for each other's.
-			now = w.pollEvents()
 		case l.first != nil && !isSliceOver:
 			now = w.serveConnection(now)
 		case !l.hasWaiter:
@@ -278,26 +272,18 @@ func (w *loopWorker) runWorker() {
 			l.poller.resumeWaiter()
 			return
 		default:
-			now = w.pollEvents()
-			isIdle = !l.hasUnpolledEvents && l.first == nil
+			l.mutex.Unlock()
+			l.poller.pollEvents(&w.buffer, 0)
+			now = getLoopTime()
+			l.mutex.Lock()
+			l.dispatchEvents(&w.buffer, now)
+			isIdle = w.buffer.count < maxEventCount && l.first == nil
 		}
 	}
 	if !w.isDetached {
 		w.leaveLoop()
 	}
 	l.ensureWorker()
-}
-
-// pollEvents does not wait for events. It requires the mutex, which it releases meanwhile, and returns the time after that.
-func (w *loopWorker) pollEvents() time.Duration {
-	l := w.loop
-	l.hasUnpolledEvents = false
-	l.mutex.Unlock()
-	l.poller.pollEvents(&w.buffer, 0)
-	now := getLoopTime()
-	l.mutex.Lock()
-	l.dispatchEvents(&w.buffer, now)
-	return now
 }
 
 // serveConnection runs one callback or starts a worker. It requires the mutex, which it releases meanwhile, and returns the time after that.
