@@ -59,3 +59,7 @@ At three times the load the p99 is that of one generator, which fell behind. At 
 | The same for a server that also had an evicted one's regions, 1.7 s after another's clean stop | 3,640 |
 
 `check-stop` allowed 11 restarts in 133 s, so [H1004](bug-H1004-check-stop-waits-for-evictions.md) is fixed on real machines. 97 to 100% of the regions had a standby, and 91% around the rack's failure.
+
+## The second question
+
+Those cases led to three changes: an eviction is a fence again, a server that was silent must prove its speed before its regions return, and standbys survive changes of their holders. **Do they remove the stalls of over a second, and does the whole of `kobalt-4tb.json` now run by its documented procedure?** One machine does not have slow hosts that change by the minute, so this needs the same cluster.
