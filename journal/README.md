@@ -111,6 +111,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [The CPU time of an idle node](idle-cost.md)
 - [Overload](overload.md)
 - [Goodput under overload](goodput.md)
+- [The targets for overload, hot spots and returning servers](overload-targets.md)
 - [Refusing reads before gRPC parses them](gateway-shedding.md)
 - [Admission by memory](admission.md)
 - [The memory ledger](memory-ledger.md)

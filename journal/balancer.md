@@ -31,7 +31,7 @@ A weighted sum of the terms was not built: it has no threshold for "even enough"
 
 **Load** is in gets: a write counts as two, and a scan as its time over 8 µs or its rows over 100. Release 0.5.0 reports only rows and no saturation, so only the first condition applies to its servers. A server's rate is the sum of the *lower* of each region's last two windows, and is compared with the mean of the *higher* of each server's. So a burst, a scan that passes through the table, and the order of the reports make nobody hot.
 
-**Saturation** must show in both windows: over 85% of the processors at 1.2 times the mean rate, a queue of 100 ms or refusals at 1.1 times, or both at any rate. After a minute above 85%, the mean of that period decides, from 1.13 times. The offered load is then taken as 1.4 times the served one. If most servers queue, it is ignored.
+**Saturation** must show in both windows: over 85% of the processors at 1.2 times the mean rate, a queue of 100 ms or refusals at 1.1 times, or both at any rate. So is [a queue at 1.2 times the mean utilization](overload-targets.md#a-saturated-server-that-looked-idle). After a minute above 85%, the mean of that period decides, from 1.13 times. The offered load is then taken as 1.4 times the served one. If most servers queue, it is ignored.
 
 **A split by load** applies to a region with 15% of its server's load that fits nowhere. Its owner keeps a sample of up to 1,024 keys of the last 4 s, weighted by cost, and cuts at its quantiles; a row with a whole part's load becomes a region. The leader measures the parts for 0.75 s and plans again at once. Keys whose newest quarter lies beyond the oldest quarter are sequential, and are not split.
 

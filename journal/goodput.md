@@ -1,6 +1,6 @@
 # Goodput under overload
 
-**Decision.** One queue, `admission.Queue`, decides which work starts and which cannot meet its deadline. It runs at a server's limiters for scans and batches, at the waits for memory, at a gateway's limiter, and at the windows that keep the excess in the Go client. It replaces the limiter's own queue, the list of waiters for memory, and the [client's refusal behind a slow probe](overload.md#a-second-collapse-on-one-core). **A gateway [sheds single-row reads](#single-rows-through-a-gateway), but misses the target by far**, and [other targets are missed](#what-remains).
+**Decision.** One queue, `admission.Queue`, decides which work starts and which cannot meet its deadline. It runs at a server's limiters for scans and batches, at the waits for memory, at a gateway's limiter, and at the windows that keep the excess in the Go client. It replaces the limiter's own queue, the list of waiters for memory, and the [client's refusal behind a slow probe](overload.md#a-second-collapse-on-one-core). A gateway's [first way to shed single rows](#single-rows-through-a-gateway) has [been replaced](gateway-shedding.md), and [some targets are missed](overload-targets.md).
 
 ## Problem
 
@@ -159,7 +159,6 @@ Counts of 5,000 rows on two cores, a second, in three alternating runs: 2,708, 2
 
 ## What remains
 
-- Single-row writes beyond a gateway's own cores are not shed, and were not measured.
 - A large frame that waits for memory delays the gets behind it on its connection.
 - An overload too short to miss a deadline is served in full, so its own calls can outlast it by half their timeout. Without a deadline, 4 s at five times the capacity had 109% of goodput, but the p99 of later scans was **5.3 s**: in a client's queue with two turns a second, some miss their chance to pass. It was 22 s, after 6 s of load, while only the last 0.5 s counted as recent.
 - Gets from disk and single writes that wait for the log shrink no window. Their queues are bounded by memory and by the log's 2 s.
