@@ -11,10 +11,10 @@ Rows with a link were measured earlier, and not again.
 | Native gets and puts | 80% | [148% and more](goodput.md#method) of a closed loop, which is below their capacity | Not shown |
 | Through a gateway: gets; single-row writes | 80% | [50 to 93%; 61 to 78%](gateway-shedding.md#result) | **Missed** |
 | Through a gateway: batches and scans | 80% | [96% and more](goodput.md#method), in single runs | Met |
-| After the load | Calm in 2 s | No call was pending. The p99 was at most 42 ms, and once 339 for batches. | Met, but for that run |
+| After the load | Calm in 2 s | No call was pending. The p99 was at most 42 ms in the last runs, and 85 to 339 in three earlier ones. | Met, but for those |
 | Batches at 1.5 times the capacity | `overloaded`; get p99 under 50 ms | `overloaded`; 43, 39 and 30 ms | Met, if the callers have idle cores |
 | A hot range in a cluster at 75% | 15 s | [6.6 to 8.5 s](balancer.md#results). A new run on four shared cores saturated no server. | Met |
-| A row that saturates its server | Isolated in 15 s, and named | Isolated between 8 and 12 s, in one local run; the other rows' longest get took 61 ms. The naming was not checked again. | Met |
+| A row that saturates its server | Isolated in 15 s, and named | Isolated between 8 and 12 s, in one local run at 45,000 increments a second; the other rows' longest get took 61 ms. The naming was not checked again. | Met |
 | A new table on 60 servers | 15 s | [12.0 to 12.1 s](balancer.md#results); up to 20 s on a saturated machine | Met |
 | Servers are added | Each table is even | Four regions of each table on each server, in one local run. A restored table was not tried. | Met |
 | A slow machine while a copy is missing | As without the missing copy | [It is evicted](slow-machines.md#eviction-during-a-repair); that run's figures were noise | Not shown |
@@ -36,7 +36,7 @@ Three servers had two cores each, and the callers ten, on a virtual machine with
 | Batches, 1.5 times the capacity | 43; 39; 30 | 36; 36; 34 | 2.3 to 2.8 |
 | Multi-gets, five times | 3,341; 180; 155 | 15; 6.6; 6.2 | 6.2 to 7.2 |
 
-In the first run the host withheld 1.4 cores on average. It is also the one with 62% of goodput for multi-gets.
+Beside batches at five times, with all servers on one core, the same process had 56, 37 and 420. In the first run of the table the host withheld 1.4 cores on average. It is also the one with 62% of goodput for multi-gets.
 
 - **Beside batches, the wait is the servers'.** The earlier 228 to 279 ms came from callers that shared two cores with the coordinators. No change of the code was aimed at it.
 - **Beside multi-gets, it is the callers' collector.** Locally each collection took 90 to 370 ms, with 35 to 220 MB of the stacks of waiting calls. 43b9504d allocates a row's cells once, and 35898522 keeps routes off those stacks: a collection followed every 1.1 s instead of 0.6, and the p99 was 108 ms instead of 144, in single runs at a lower rate. The longest collections precede shedding, while calls wait for half of their timeout. Refusing earlier would fail bursts that succeed now.
@@ -74,4 +74,4 @@ The repair of 90 to 120 MB, with the crash and the return, had up to 1.9 ms with
 
 [At four times the load](where-the-time-goes.md#more-load), one of 60 servers kept its regions while requests waited for 15 s. It served less than the mean, and its process had 36% of the machine, so it was neither hot nor busy. Only clients with 16 unanswered calls reported the wait in its sockets.
 
-A server now reports that wait itself, from its event loop and its scheduler. One that queues at 1.2 times the mean utilization is saturated at any rate (fe91bbe3). The planner's simulation has that case, which fails without the rule. It has not run on real machines.
+A server now reports that wait itself, from its event loop and its scheduler. One that queues at 1.2 times the mean utilization is saturated at any rate (fe91bbe3). The planner's simulation has that case, which fails without the rule. It has not run on real machines. With 3,000 local clients at the capacity for gets, the status said `overloaded` before the change too.
