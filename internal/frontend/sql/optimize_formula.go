@@ -9,7 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
-// A serverFormula is arithmetic on numerics that the servers compute as a further column. It cannot fail on any row.
+// A serverFormula is arithmetic on numerics that the servers compute as a further column. It fails only on a result of over 1,800 digits.
 type serverFormula struct {
 	aggregate.Formula
 	source *expression

@@ -16,6 +16,8 @@ type formula struct {
 	operands []*cellInput
 	// bitCount bounds the magnitudes of the batch's numbers.
 	bitCount int
+	// scales has 1 plus the result of computeScale for each row of the batch, or 0. Formulas may share their operands.
+	scales []uint8
 }
 
 func (r *Reducer) compileFormula(cell *cellInput) {
@@ -42,16 +44,33 @@ func (f *Formula) computeValue(left, right schema.Value) schema.Value {
 	return schema.DivideNumerics(left, schema.NewBigint(1), f.Scale, f.Mode)
 }
 
-// getValue returns the value of the batch's row at index, which is not an exception. The cell must need numbers, or be a formula.
+// getValue returns a formula's value in the batch's row at index, which is not an exception.
 func (c *cellInput) getValue(index int) schema.Value {
-	switch f := c.formula; {
-	case c.stored == nil || c.codes != nil && c.codes[index] != columnar.CodeNumber:
+	if c.stored == nil || c.codes != nil && c.codes[index] != columnar.CodeNumber {
 		return schema.Value{}
-	case f == nil || !c.hasVaryingScale():
-		return c.convertNumber(c.numbers[index])
-	default:
-		return f.computeValue(f.operands[0].getValue(index), f.operands[len(f.operands)-1].getValue(index))
 	}
+	number, scale := c.numbers[index], c.computeScale(index)
+	if excess := int(c.stored.Scale) - scale; excess > 0 {
+		number /= schema.GetPowerOfTen(excess)
+	}
+	return schema.NewNumeric(number, scale)
+}
+
+// computeScale returns the fraction digits of the number in the batch's row at index.
+func (c *cellInput) computeScale(index int) int {
+	f := c.formula
+	switch {
+	case !c.hasVaryingScale():
+		return int(c.stored.Scale)
+	case f == nil:
+		return c.convertNumber(c.numbers[index]).GetScale()
+	case f.scales[index] == 0:
+		left, right := f.operands[0].computeScale(index), f.operands[1].computeScale(index)
+		if f.scales[index] = uint8(1 + max(left, right)); f.Operator == FormulaMultiply {
+			f.scales[index] = uint8(1 + left + right)
+		}
+	}
+	return int(f.scales[index]) - 1
 }
 
 // hasVaryingScale reports whether the values of the batch may differ in their fraction digits. Those of a
@@ -90,6 +109,10 @@ func (c *cellInput) computeVectors(rowCount int) (fits bool) {
 		return isNull
 	}
 	c.stored, c.hasNumbers, *format = &c.gathered, true, columnar.Format{Kind: columnar.KindDecimal, Scale: uint8(scale), MinScale: uint8(minScale)}
+	if c.hasVaryingScale() {
+		f.scales = resizeSlice(f.scales, rowCount)
+		clear(f.scales)
+	}
 	if c.present != nil {
 		c.codeBuffer = resizeSlice(c.codeBuffer, rowCount)
 		for index, isPresent := range c.present {

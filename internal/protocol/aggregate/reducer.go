@@ -338,7 +338,7 @@ func (r *Reducer) readKey(key []byte) (fits bool) {
 	return r.err == nil
 }
 
-// decodeCells decodes the pending cells of a stage, computes its formulas, and reports whether the cells fit.
+// decodeCells decodes the pending cells of a stage, computes its formulas, and reports whether all fit.
 func (r *Reducer) decodeCells(current stage) (fits bool) {
 	for _, cell := range r.cells {
 		if !cell.isPending || cell.stage != current {
@@ -357,8 +357,12 @@ func (r *Reducer) decodeCells(current stage) (fits bool) {
 		if f := cell.formula; cell.stage == current && len(f.operands) == 0 {
 			r.values[cell.index] = f.Constant
 		} else if cell.stage == current {
-			r.values[cell.index] = f.computeValue(r.values[f.Left], r.values[f.operands[len(f.operands)-1].index])
-			r.work += rowWork * len(r.values[cell.index].GetText())
+			result := f.computeValue(r.values[f.Left], r.values[f.operands[len(f.operands)-1].index])
+			if result.IsOverflowed() {
+				r.rejectRow(fmt.Errorf("row %q: %w", r.getKey(), schema.ErrNumericOverflow))
+				return false
+			}
+			r.values[cell.index], r.work = result, r.work+rowWork*len(result.GetText())
 		}
 	}
 	return true

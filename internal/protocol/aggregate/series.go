@@ -34,6 +34,8 @@ func (r *Reducer) planGathering() {
 	sumsDoubles := slices.ContainsFunc(r.accumulators, func(a *accumulator) bool {
 		return a.function == FunctionSum && r.columns[a.column].Type == schema.TypeDouble
 	})
+	// Only with such a constant can a formula of gathered numbers overflow.
+	hasLongConstant := slices.ContainsFunc(r.Formulas, func(f Formula) bool { return f.Constant.GetText() != "" || f.Constant.GetScale() > maxFormulaScale })
 	for index, cell := range r.cells {
 		if r.isLate(cell) {
 			continue
@@ -48,7 +50,7 @@ func (r *Reducer) planGathering() {
 			cell.shortValues.enterBlock(shortValueFormat)
 		}
 	}
-	if (r.hasGroups() || r.filter != nil || r.bound != nil) && !r.IsReverse && !sumsDoubles {
+	if (r.hasGroups() || r.filter != nil || r.bound != nil) && !r.IsReverse && !sumsDoubles && !hasLongConstant {
 		r.series.maxGatheredCount = min(maxGatheredRowCount, maxBatchValueCount/r.termCount)
 	}
 }

@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/big"
 	"math/bits"
@@ -45,6 +46,14 @@ func NewLargeNumeric(coefficient *big.Int, scale int) Value {
 }
 
 func (v Value) isLarge() bool { return v.text != "" }
+
+// ErrNumericOverflow is the error of a result of arithmetic for which IsOverflowed holds.
+var ErrNumericOverflow = errors.New("value overflows numeric format, which has at most 1800 digits")
+
+// IsOverflowed reports whether a numeric is too long for a result of arithmetic. Sums of the others are within MaxNumericDigits.
+func (v Value) IsOverflowed() bool {
+	return v.scale > MaxNumericDigits || 8*len(v.text) > 3*MaxNumericDigits
+}
 
 // GetScale returns the number of fraction digits of a numeric or a bigint.
 func (v Value) GetScale() int { return int(v.scale) }

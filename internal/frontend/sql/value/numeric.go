@@ -20,10 +20,9 @@ func newLargeNumeric(coefficient *big.Int, scale int) Value {
 	return checkNumeric(schema.NewLargeNumeric(coefficient, scale))
 }
 
-// checkNumeric converts a result, whose text is the bytes of a large coefficient.
 func checkNumeric(result schema.Value) Value {
-	if result.GetScale() > schema.MaxNumericDigits || 8*len(result.GetText()) > 3*schema.MaxNumericDigits {
-		panic(Errorf(NumericValueOutOfRange, "value overflows numeric format, which has at most 1800 digits"))
+	if result.IsOverflowed() {
+		panic(Errorf(NumericValueOutOfRange, "%v", schema.ErrNumericOverflow))
 	}
 	return ConvertFromStored(result)
 }
