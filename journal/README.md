@@ -63,6 +63,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [When a write with `RWF_DSYNC` counts as durable](durable-appends.md)
 - [Large records in a shared log](large-records.md)
 - [Replicating and collecting files](file-store.md)
+- [A removal ignored files that were synced and not yet committed](removal-and-uncommitted-files.md)
 - [Full disks and lost blocks](full-disks.md)
 - [The rate of repair](repair-rate.md)
 - [Replica sets from a ring of copysets](copysets.md)
@@ -170,6 +171,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [An independent check of the promises](promise-check.md)
 - [The caveats of the manual](caveats.md)
 - [What the manual leaves out](manual-for-users.md)
+- [Late and repeated messages between servers](late-messages.md)
 - [Faults on separate machines](machine-faults.md)
 - [Which test covers which rule](test-coverage.md)
 - [Cutting a local node off without privileges](local-partitions.md)
@@ -196,6 +198,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [The main job on 60 machines](sixty-servers.md)
 - [Four terabytes](four-terabytes.md)
 - [Four terabytes on sixty servers](four-terabytes-on-sixty.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The national target](national-target.md)
 - [A thousand machines](thousand-servers.md)
 - [A review of the fixes of 0.6.0](review-of-0.6.0-fixes.md)
