@@ -50,6 +50,8 @@ func TestRegionWithTwoSlowHoldersGetsASuccessorAfterTheGracePeriod(t *testing.T)
 
 		time.Sleep(40 * time.Second) // The grace period of repair, and one interval of its inventories.
 		require.ElementsMatch(t, holders[:2], f.listSlowServers())
+		isHealthy := func(name string) bool { return !slices.Contains(holders[:2], name) }
+		require.Len(t, slices.DeleteFunc(f.listFileHolders(f.listRegions()[0]), isHealthy), 1, "slow holders after the repair")
 		require.NoError(t, f.client.CheckStop(t.Context(), holders[2]))
 		evictedCount := f.getLeaderCounters().RecoveredRegionCount.Load()
 		require.NoError(t, f.StopServer(holders[2]))
