@@ -92,6 +92,7 @@ func TestReplicaMoveGivesWayToAnEviction(t *testing.T) {
 		defer f.injectLatency(latencyFaults["throttle"], stalled.Server)()
 		startTime := time.Now()
 		f.waitUntil("its regions have other owners", func() bool { return !slices.Contains(f.listOwners(), stalled.Server) })
+		f.requireAllOpen()
 		require.Less(f.t, time.Since(startTime), 5*time.Second)
 		require.EqualValues(f.t, 1, f.getLeaderCounters().FenceCount.Load())
 	})

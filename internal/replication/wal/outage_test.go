@@ -69,6 +69,27 @@ func TestLagAtTheStartOfACoordinatorOutageCostsNoSegment(t *testing.T) {
 	}
 }
 
+// A commit that still succeeds can be the last one, so it keeps the suspect's segments too.
+func TestCommitWithoutCoordinatorContactDropsNoSegment(t *testing.T) {
+	for killedIndex := range 3 {
+		runCluster(t, 4, 1, func(c *testCluster) {
+			lease, isBlocked := &outageLease{}, &atomic.Bool{}
+			log := c.newOutageLog(lease, isBlocked, nil)
+			lease.isCutOff.Store(true)
+			lagging := log.listActiveNodes()[1]
+			lagging.delaySyncs(func() time.Duration { return 400 * time.Millisecond })
+			log.writeRecords(1, 100)
+			lagging.disk.SetFault(nil)
+			time.Sleep(time.Second)
+			isBlocked.Store(true)
+			c.killNode(c.nodes[1+killedIndex])
+			require.NoError(c, log.appendRecord(100))
+			time.Sleep(30 * time.Second)
+			require.Equal(c, len(log.positions), log.getAcknowledgedCount(), "a record is unacknowledged after 30 s with three live servers")
+		})
+	}
+}
+
 func TestLagWithoutCoordinatorsCostsNoSegment(t *testing.T) {
 	for killedIndex := range 3 {
 		runCluster(t, 4, 1, func(c *testCluster) {

@@ -121,7 +121,7 @@ var dataLossMutants = []mutant{
 	{
 		"no segment is dropped without coordinator contact",
 		"replication/wal/registrar.go", "!w.lacksCoordinatorContact() ||", "true ||",
-		"replication/wal", "LagWithoutCoordinators",
+		"replication/wal", "WithoutCoordinatorContactDropsNoSegment",
 	},
 	{
 		"a batch in flight to a process is not sent to it again",
