@@ -70,7 +70,7 @@ So the 54 µs are the table's 30, about 4 for halted cores, and about 5 for the 
 | --- | --- | --- |
 | Huge pages for code and constants (0f36a254) | −1.2 ± 0.2 µs, and −0.6 ± 0.3 in a shorter run. The code alone gave −0.5 ± 0.3. | −0.4 ± 0.2; −0.3 ± 0.4 |
 | The client delays its acknowledgment (c21bb7d0) | 2.41 segments against 2.62. The servers' CPU changed by +0.3 ± 0.5 µs, and the generators' by −0.6 ± 0.5. | −0.4 ± 0.3; +0.4 ± 0.3 |
-| Latency histograms and usage counts for each processor (a3cd79f9) | 1.6% of a profile of gets on four cores, against 4.2% (two each) | [Below](#one-server-on-eight-cores) |
+| Latency histograms and usage counts for each processor (a3cd79f9) | 1.6% of a profile of gets on four cores, against 4.2% (two each) | [Not shown](#one-server-on-eight-cores) |
 
 **Huge pages for code** come from the page cache, so all processes of one executable share them, and each has about 25 MiB more resident. A kernel or file system without them changes nothing. A private copy gained as much (−1.1 ± 0.3) on any kernel, but hides the symbols from `perf`. A budget below 2 GiB does not ask for them.
 
@@ -104,6 +104,16 @@ Closed loops on 4,000 TLS connections, on AMD at ae11d1e6, in windows of about 1
 So the machine scales, and the log is not the limit: a get and a write both cost 10 µs more on eight cores. They have in common the loop's one queue and one epoll instance, which move each connection between cores, and the counters that every request changes. On Intel, four cores showed those counters and the mutex of the epoll instance as the largest growth outside the sockets.
 
 A worker that polls before the queue is empty was added in 653231a5, and removed in ff9de4a4. On Intel it changed a get by −0.1 ± 0.1 µs and a write by −0.4 ± 0.4, but the generator kept only three cores busy there.
+
+Three alternating runs on eight AMD cores resolved neither change, because the host withheld 1.5 to 4 cores. The second row also ran beside another server.
+
+| Server | Get, µs; six windows | Write, µs; nine windows | Thousands of writes a second |
+| --- | --- | --- | --- |
+| e21cbfd5 | 29–41, median 31 | 36–46, median 44 | 95–187 |
+| Counters for each processor | 30–33, median 32 | 42–52, median 49 | 76–122 |
+| Those and the early poll | 30–34, median 30 | 40–49, median 42 | 97–139 |
+
+**The target of 80% of linear stays missed.** The first table's medians give 66%, only because its one core was slower than [before](main-job-towards-0.6.0.md#writes-of-one-server). The next step would be one epoll instance and one queue for each worker, as in the echo. That was not built.
 
 ## What gained nothing
 
