@@ -47,6 +47,21 @@ func TestEvictedServerGetsItsRegionsBack(t *testing.T) {
 	})
 }
 
+func TestSlowServerIsNotFencedWhileEveryOtherServerIsDrained(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		for _, name := range []string{"server-1", "server-3", "server-4", "server-5", "server-6"} {
+			require.NoError(t, f.client.DrainServer(t.Context(), name))
+		}
+		f.waitUntil("it has every region", func() bool { return f.countRoutesOf("server-2") == 12 })
+		defer f.injectLatency(latencyFaults["throttle"], "server-2")()
+		f.waitUntil("it is slow", func() bool { return slices.Equal(f.listSlowServers(), []string{"server-2"}) })
+		time.Sleep(10 * time.Second)
+		require.Zero(t, f.getLeaderCounters().FenceCount.Load())
+		f.requireRows()
+	})
+}
+
 // See journal/bug-H961-failure-after-an-eviction.md.
 func TestFailureOfAnEvictedServerIsReportedAtOnce(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {

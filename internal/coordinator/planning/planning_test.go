@@ -108,6 +108,18 @@ func TestRecoveryPrefersADrainingServerToOneWithAFailedDisk(t *testing.T) {
 	require.Equal(t, uint64(3), plan.NewRegions[0].Route.ServerId)
 }
 
+func TestRecoveryPrefersADrainingServerToAnImpairedOne(t *testing.T) {
+	servers := planningtest.MakeServers(3)
+	regions := planningtest.MakeRegions(servers, 1)
+	servers[0].Live = false
+	servers[1].State, servers[2].State = pb.Server_STATE_DRAINING, pb.Server_STATE_DRAINING
+	for impairedID, expectedID := range map[uint64]uint64{2: 3, 3: 2} {
+		planner := planningtest.MakePlanner(servers, regions)
+		planner.Candidates[impairedID].IsImpaired = true
+		require.Equal(t, expectedID, planner.PlanRecovery(regions, planning.RecoveryPlan{}).NewRegions[0].Route.ServerId)
+	}
+}
+
 // planPass plans a pass in which every region is movable, and has had its rate for long.
 func planPass(balancer *planning.Balancer, planner *planning.Planner, regions []planning.RatedRegion, sizeBytes uint64, now time.Time) planning.BalancePlan {
 	input := planning.BalanceInput{Servers: planner.Eligible, SplitLimits: unlimitedSplits, Time: now}

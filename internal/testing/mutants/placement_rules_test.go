@@ -11,7 +11,7 @@ var placementMutants = []mutant{
 	{
 		"a recovery without an eligible server avoids an impaired one",
 		"coordinator/planning/recovery.go", "return c.IsImpaired", "return false",
-		"coordinator", "ImpairedServersPassNoRegionsToEachOther",
+		"coordinator/planning", "PrefersADrainingServerToAnImpairedOne",
 	},
 	{
 		"a copy that shares a rack is replaced",
@@ -93,6 +93,11 @@ var placementMutants = []mutant{
 		"a slow server is fenced if its regions have better owners",
 		"coordinator/eviction.go", "return planner.Candidates[region.Route.ServerId].IsEligible", "return planner.Candidates[region.Route.ServerId] == nil",
 		"coordinator", "EvictedServerGetsItsRegionsBack",
+	},
+	{
+		"a slow server is not fenced without a better owner",
+		"coordinator/eviction.go", "return planner.Candidates[region.Route.ServerId].IsEligible", "return true",
+		"coordinator", "NotFencedWhileEveryOtherServerIsDrained",
 	},
 	{
 		"a leader needs connections from a majority",
