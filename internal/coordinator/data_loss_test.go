@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -359,23 +360,29 @@ func TestAcceptedLossRemovesFilesOfARegionWhoseLogIsAwaited(t *testing.T) {
 }
 
 func TestEmptiedJournalIsNoCopy(t *testing.T) {
-	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
-		f.writeRows("logged")
-		names, directory := slices.Sorted(maps.Keys(f.Servers)), filepath.Join(memcluster.DataDirectory, "log")
-		for _, name := range names {
-			f.KillServer(name)
-		}
-		for _, name := range names[1:] {
-			fileNames, err := f.Disks[name].ListDirectory(directory)
-			require.NoError(t, err)
-			for _, fileName := range fileNames {
-				require.NoError(t, f.Disks[name].RemoveFile(filepath.Join(directory, fileName)))
-			}
-			f.StartServer(name)
-		}
-		f.waitUntilFenced(names[0])
-		require.ErrorContains(t, f.declareGone(false, names[0]), "Acknowledged writes can be lost")
-	})
+	for _, emptiedCount := range []int{1, 2} { // A declaration without an accepted loss needs two original disks.
+		t.Run(fmt.Sprint("emptiedCount=", emptiedCount), func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+				f.writeRows("logged")
+				names, directory := slices.Sorted(maps.Keys(f.Servers)), filepath.Join(memcluster.DataDirectory, "log")
+				for _, name := range names {
+					f.KillServer(name)
+				}
+				for _, name := range names[1 : 1+emptiedCount] {
+					fileNames, err := f.Disks[name].ListDirectory(directory)
+					require.NoError(t, err)
+					for _, fileName := range fileNames {
+						require.NoError(t, f.Disks[name].RemoveFile(filepath.Join(directory, fileName)))
+					}
+				}
+				for _, name := range names[1:] {
+					f.StartServer(name)
+				}
+				f.waitUntilFenced(names[0])
+				require.ErrorContains(t, f.declareGone(false, names[0]), "Acknowledged writes can be lost")
+			})
+		})
+	}
 }
 
 func TestServersThatNeverStoredARecordKeepTheirDiskIDs(t *testing.T) {

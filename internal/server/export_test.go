@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -23,3 +25,10 @@ func (s *Server) GetUploadLimiter() *processors.Limiter { return s.uploadLimiter
 
 // GetBudget returns the memory for requests.
 func (s *Server) GetBudget() *admission.Budget { return s.config.Budget }
+
+// AbortLog fails the log of the current incarnation, and leaves its lease valid.
+func (s *Server) AbortLog() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = s.current.Load().log.Close(ctx)
+}

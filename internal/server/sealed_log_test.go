@@ -105,6 +105,18 @@ func TestOwnerOfASealedLogTakesANewIncarnation(t *testing.T) {
 	}
 }
 
+// A seal also ends the lease, but a failed commit of the log's state does not.
+func TestOwnerOfAFailedLogTakesANewIncarnationDespiteItsLease(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("r", "old"))
+		owner := f.findServerRecord(f.findOwner("r"))
+		f.Servers[owner.Name].AbortLog()
+		time.Sleep(500 * time.Millisecond)
+		require.Greater(t, f.findServerRecord(owner.Name).Incarnation, owner.Incarnation)
+		require.Equal(t, "old", f.getValue("r"))
+	})
+}
+
 func checkOwnerOfSealedLog(t *testing.T, sealsOwnReplica bool) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "old"))

@@ -34,9 +34,9 @@ var leaseMutants = []mutant{
 		"server", "SuspicionWithoutAFenceSealsNothing",
 	},
 	{
-		"an incarnation ends when it finds its log sealed",
+		"an incarnation ends when its log fails",
 		"server/incarnation.go", "case <-n.log.WatchFailed():", "case <-make(chan struct{}):",
-		"server", "OwnerOfASealedLog",
+		"server", "OwnerOfAFailedLog",
 	},
 	{
 		"a shorter grant ends no earlier one",

@@ -369,7 +369,7 @@ var mutants = []mutant{
 	{
 		"start gate: a new group's term is above that of any slot left out",
 		"cluster/metastore/etcd/restart_plan.go", "return term + seedTermIncrement", "return term + 1",
-		"cluster/metastore/etcd", "DeclarationStartsFromAMajority",
+		"cluster/metastore/etcd", "SeedTermExceeds",
 	},
 	{
 		"start gate: the seed keeps the log's tail",

@@ -117,6 +117,15 @@ func TestLogOfADeclaredSlotSeedsNoLaterGroup(t *testing.T) {
 	}
 }
 
+// A start without a declaration has no forced term, and a silent slot may have seen further elections.
+func TestSeedTermExceedsTheElectionsOfASilentSlot(t *testing.T) {
+	const highestTerm, electionCount = 5 * seedTermIncrement, 1_000_000
+	for _, highest := range []*pb.GateReport{{CurrentTerm: highestTerm}, {LastTerm: highestTerm}} {
+		answers := pollResult{{report: &pb.GateReport{CurrentTerm: 7, LastTerm: 7}}, {report: highest}, {}}
+		require.Greater(t, answers.computeSeedTerm(), uint64(highestTerm+electionCount))
+	}
+}
+
 func TestForcedTermIncreasesWithAnyClock(t *testing.T) {
 	for _, year := range []int{1, 1970, 2030, 2500, 9999} {
 		term := computeForcedTerm(seedTermIncrement, time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC))
