@@ -26,6 +26,7 @@ Two of the seeds 115000 to 115999 fail.
 
 ## Earlier sweeps
 
+- **145764**, at 18a94658 and 31e18648: H104. A flush takes 30.04 and 30.20 s, and the only disk of a second rack is full for 30.06 s.
 - **110639**, which also fails at db37ffee: a merge waits 33 s for a link that is relayed. That is [H420](bug-H420-move-across-a-failed-link.md), whose cause 0.5.0 has too.
 - **108279 and 108310**, at 60cc4707: waits on a full disk, like H104. They were not traced further.
 - **111230:** H104.

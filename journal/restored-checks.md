@@ -82,3 +82,29 @@ Seed 42622 at 84a4bb2a restored across a raised TTL before cluster version 3, an
 - B16's script restarts the only coordinator with a wrong clock as soon as the cluster serves. On a fast machine that is within a second, probably before the first checkpoint of cluster time, and the run is inconclusive, on 0.4.0 too. With a pause of 2 s it passes, and fails on 0.4.0.
 - The check of size limits forbids `ErrOutcomeUnknown` for a batch of which one mutation applied. W17 requires it.
 - The duplicate load sends request ids a day ahead, which are refused since W23.
+
+## The tests that 0.6.0 removed
+
+An independent model reviewer compiled the removed tests of the gateway, import, replication, restores, the log, the engine and the client against ff9de4a4, where their code still exists, and read the removed mutants. **No failure was a wrong answer under a promise that remains.** Those that were traced expect a deleted mechanism, a cluster version below 3, a skipped known issue, or an input that is now refused. Of the gateway's tests, those that name a claim or need a second gateway for a caller without cookies were classified by that alone.
+
+- **Restored with cookies,** in `late_cookie_test.go`: an attempt that follows its resend at another gateway, also after a move, merge, failover or the retry window (L37, L90, L108, L110, L122); a running batch beside its resend (L105, L113); equal concurrent calls (B51, L75, L115). The first two fail without the cookie's request ids.
+- **Import.** The removed inputs with titles were parsed under nine keys by both releases. This one accepts two more, both correctly, and reads none differently.
+- **Narrower than 0.5.0, and not in the changelog.** Damage within another log's entry again counts for every open log ([H123](bug-H123-earlier-damage-blocks-later-log.md)), which matters if both remaining original disks have some. And a marked first attempt without a cookie can be taken for a resend, like Python's, and get `Unknown`. Neither changes a line of the guarantees.
+- The entries of those bugs still name the removed tests.
+
+Of 292 mutants of the log, leases, servers, coordinators and metastore, 265 ran at ff9de4a4. The other 27, among them eight of takeovers and two of leases, did not. Six survived, and each is now detected.
+
+| Rule | Why it survived | Now |
+| --- | --- | --- |
+| Only one slow server keeps its copy | The region has a standby on another server anyway | The test counts the slow holders |
+| No segment is dropped without coordinator contact | The test blocks the commit that keeps them | `TestCommitWithoutCoordinatorContactDropsNoSegment` |
+| A recovery avoids an impaired server | The cluster test detects it in 3 of 10 runs | A test of the planner |
+| An emptied journal makes another disk | One original disk is refused anyway | The test also empties only one |
+| An incarnation ends when its log fails | A seal also ends the lease | `TestOwnerOfAFailedLogTakesANewIncarnationDespiteItsLease` |
+| A new group's term is above a silent slot's | A declared start has a forced term | `TestSeedTermExceedsTheElectionsOfASilentSlot` |
+
+The same reviewer read three changes, and found no loss of a write or a copy.
+
+- **31e18648.** The fence of a sole holder takes the path of a timeout: recovery forgets that server's answer, and needs another one for each open segment. A hedged read verifies the bytes that it uses, and skips no holder.
+- **bf9d5291.** A handover changes only the replica set that repair aims at. Each file keeps its own holders until repair has copied it.
+- **491ca4e0.** Its tests follow the return to a fence, and H961's still fails if polls ignore a failover. Two gaps are closed: that the regions are open after an eviction during a replica move, and that a slow server is not fenced without a better owner.
