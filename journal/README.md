@@ -204,6 +204,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [A review of the fixes of 0.6.0](review-of-0.6.0-fixes.md)
 - [A review of the storage engine of 0.6.0](review-of-0.6.0-storage.md)
 - [A review of the last changes to failover in 0.6.0](review-of-0.6.0-failover.md)
+- [A review of the last changes to columnar blocks and SQL in 0.6.0](review-of-0.6.0-blocks-and-sql.md)
 - [The main job on the way to 0.6.0](main-job-towards-0.6.0.md)
 - [The time of every feature, against 0.5.0](feature-times.md)
 - [The last comparison of 0.5.0 with 0.4.0](cost-of-0.5.0.md)

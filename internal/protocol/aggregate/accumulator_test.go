@@ -40,3 +40,22 @@ func TestLoadCurveSumsNumbersOfAnySize(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadCurveOfEachKeyPrefixHasItsOwnSums(t *testing.T) {
+	const meterCount, readingCount = 5, 32
+	reducer := NewReducer(&Plan{Select: Select{
+		Schema: parseSchema(t, "{quality}#{meter:3}#{time:unix}"), GroupKeys: []Operand{{Column: 3}, {Column: 1}}, Aggregates: []Aggregate{{Function: FunctionSum, Column: 2}},
+	}})
+	var rows []row.Row
+	for index := range 2 * meterCount * readingCount {
+		prefix := 1 + index/(meterCount*readingCount)
+		rows = append(rows, buildRow(fmt.Sprintf("%d#%03d#%d", prefix, index/readingCount, 1792850400+900*(index%readingCount)), fmt.Sprint("kwh=", prefix)))
+	}
+	encoded, err := reducer.FinishPage(reduceAsRecords(reducer, nil, rows))
+	require.NoError(t, err)
+	for values, index := make([]schema.Value, 3), 0; index < 2*readingCount; index++ {
+		encoded, err = ReadResult(encoded, values)
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(meterCount*(1+index/readingCount)), values[2].String(), "group %v", values[:2])
+	}
+}

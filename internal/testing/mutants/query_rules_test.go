@@ -21,7 +21,7 @@ var queryMutants = []mutant{
 	{
 		"select: the sums of a load curve belong to one value of the other keys",
 		"protocol/aggregate/window_sums.go", " || w.generation != r.generation", "",
-		"server", "SelectEqualsModel",
+		"protocol/aggregate", "LoadCurve",
 	},
 	{
 		"select: a formula's numbers stay within 64 bits",
