@@ -14,7 +14,7 @@ A model reviewer who wrote none of them read the vector headers, the AVX2 kernel
 ## No wrong answer, returned value or panic was found by
 
 - About 44,000 random queries on 186 seeds, compared with PostgreSQL 15. The tables had 500 to 6,300 readings in files and memtables, with corrections, deleted rows and columns, ties, NULLs, NaN, both zeros, varying scales and numbers at and beyond 64 bits. A quarter of the queries ran while regions split, merged and moved. 30 seeds ran without AVX2, and 12 under the race detector during rewrites and flushes.
-- 57 written queries on subqueries, frames, sorts and joins with limits. Ten were refused.
+- 54 written queries on subqueries, frames, sorts and joins with limits. Eight were refused as unsupported, and two for an exponent over 400.
 - 200 new seeds of the engine's model and 150 of its series, and 400 seeds of the tests of `merge`.
 - 20,000 damaged blocks that `Reset` accepted, read through one reused `Block`, and 9 million searches near the keys of series with gaps.
 - 75 s of each of nine fuzzers.
