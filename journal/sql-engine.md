@@ -68,8 +68,11 @@ asyncpg looks up an array's type with a recursive query. Recognizing that text w
 
 A third review, of the changes for speed, ran the seeds 139000 to 139024, and 2,662 generated statements on two more: numerics at the bounds of 64 bits, 39 forms of `EXISTS` in 14 outer queries, batched outer joins with groups, and measurements as keys. All had PostgreSQL's result, and 1.0 and 1.00, or 0 and -0, were one group. A division that `CASE`, `WHERE`, `FILTER`, `HAVING` or a join guards did not fail either; `EXISTS (SELECT 1 / 0 …)` does. It found W980 and B981.
 
+A fourth review ran about 50 recursive queries, and 100 statements on cursors, savepoints and implicit transactions. It found [W1190](bug-W1190-cursor-returns-other-settings.md). An endless recursion ended by its timeout or its budget.
+
 These remain:
 
+- A recursive query whose first term has a length or a precision, such as `varchar(3)`, runs, where PostgreSQL requires the same of the second term. A cursor `WITH HOLD` reports an error at the `FETCH` that reaches it, not at the commit.
 - An error in a value that the result does not need depends on the plan, as it does in PostgreSQL.
 - `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.
 - The most frequent refusals are `ROLLUP`, `count(t.*)`, `corr`, `ln`, `regexp_replace`, `to_char` of a number, and JSON. Django's `inspectdb` needs `WITH ORDINALITY`.
