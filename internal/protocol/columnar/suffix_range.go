@@ -35,13 +35,29 @@ type KeySuffix struct {
 	number  uint64
 }
 
-// ExcludesKey reports whether r's set lacks key. suffix must be zero, or from earlier calls for that key.
-func (r *SuffixRange) ExcludesKey(key []byte, suffix *KeySuffix) bool {
-	if suffix.format != r.Format {
-		suffix.number, suffix.isValid = r.Format.parseKey(key)
-		suffix.format, suffix.isValid = r.Format, suffix.isValid && r.Format != NoSuffix
+// ParseKey returns s with the number of key in format. s must be zero, or from earlier calls for that key.
+// A get calls it and ExcludesSuffix for each file. One function for both would be too large to inline.
+func (s *KeySuffix) ParseKey(key []byte, format SuffixFormat) *KeySuffix {
+	if s.format != format {
+		s.resetFormat(key, format)
 	}
+	return s
+}
+
+//go:noinline
+func (s *KeySuffix) resetFormat(key []byte, format SuffixFormat) {
+	s.number, s.isValid = format.parseKey(key)
+	s.format, s.isValid = format, s.isValid && format != NoSuffix
+}
+
+// ExcludesSuffix reports whether r's set lacks the key of suffix, which must be in r.Format.
+func (r *SuffixRange) ExcludesSuffix(suffix *KeySuffix) bool {
 	return suffix.isValid && suffix.number-r.Lowest > r.Highest-r.Lowest
+}
+
+// ExcludesKey reports whether r's set lacks key. suffix is as for ParseKey.
+func (r *SuffixRange) ExcludesKey(key []byte, suffix *KeySuffix) bool {
+	return r.ExcludesSuffix(suffix.ParseKey(key, r.Format))
 }
 
 func (f SuffixFormat) parseKey(key []byte) (number uint64, isValid bool) {

@@ -35,6 +35,9 @@ func (s *Snapshot) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta,
 	return deltas, nil
 }
 
+// LocateFilterLine implements merge.Source.
+func (*Snapshot) LocateFilterLine(*merge.Request) *merge.FilterLine { return nil }
+
 // MayContain implements merge.Source.
 func (s *Snapshot) MayContain(request *merge.Request) (bool, error) {
 	return s.findNode(request) != nil, nil

@@ -64,8 +64,21 @@ func (b *Batch) getLayout(index int) []byte {
 func (b *Batch) DecodeDelta(index int, delta *row.Delta) {
 	entry := b.GetEntries(index, index+1)
 	delta.Tombstones = entry[delta.DecodeRecord(entry):]
-	delta.Flags = row.Flags(b.Flags[index] &^ (EntryHasNoCells | EntryHasTombstones))
-	delta.Layout = b.getLayout(index)
+	delta.Flags, delta.Layout = b.getRowFlags(index), b.getLayout(index)
+}
+
+// CopyDelta is DecodeDelta for a copy of the entry and its layout, which it appends to buffer.
+func (b *Batch) CopyDelta(buffer []byte, index int, delta *row.Delta) []byte {
+	entry, layout := b.GetEntries(index, index+1), b.getLayout(index)
+	start, entryStart := len(buffer), len(buffer)+len(layout)
+	buffer = append(append(buffer, layout...), entry...)
+	delta.Tombstones = buffer[entryStart+delta.DecodeRecord(buffer[entryStart:]):]
+	delta.Flags, delta.Layout = b.getRowFlags(index), buffer[start:entryStart:entryStart]
+	return buffer
+}
+
+func (b *Batch) getRowFlags(index int) row.Flags {
+	return row.Flags(b.Flags[index] &^ (EntryHasNoCells | EntryHasTombstones))
 }
 
 // entry is the header of one entry of a Batch, in half a processor cache line.

@@ -89,9 +89,7 @@ const probeBatchSize = 16
 func (r *Request) probeFilters(sources []Source, missingBits *[probeBatchSize]uint64) {
 	var lines [probeBatchSize]*FilterLine
 	for index, source := range sources {
-		if file, isFile := source.(FileSource); isFile {
-			lines[index] = file.LocateFilterLine(r)
-		}
+		lines[index] = source.LocateFilterLine(r)
 	}
 	for index, line := range lines[:len(sources)] {
 		missingBits[index] = 0

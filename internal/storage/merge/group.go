@@ -46,6 +46,8 @@ func (g *group) Get(request *Request, deltas []row.Delta) ([]row.Delta, error) {
 	return append(deltas, result), err
 }
 
+func (*group) LocateFilterLine(*Request) *FilterLine { return nil }
+
 func (g *group) MayContain(request *Request) (bool, error) {
 	for _, source := range g.sources {
 		if mayContain, err := source.MayContain(request); mayContain || err != nil {

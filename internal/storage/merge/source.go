@@ -35,7 +35,7 @@ type Request struct {
 	Key        []byte
 	KeyHash    uint64
 	filterMask filterMask
-	// KeySuffix is for the sources' calls of SuffixRange.ExcludesKey.
+	// KeySuffix is for the sources' tests of Key against a SuffixRange.
 	KeySuffix columnar.KeySuffix
 	// RefusesWideRow permits Get to return ErrWideRow.
 	RefusesWideRow bool
@@ -128,17 +128,17 @@ type Source interface {
 	Get(request *Request, deltas []row.Delta) ([]row.Delta, error)
 	// MayContain returns false only if the source has no delta for request.Key.
 	MayContain(request *Request) (bool, error)
+	// LocateFilterLine returns nil, or a line that matches request.Key if Get would append a delta. It performs no I/O.
+	LocateFilterLine(request *Request) *FilterLine
 	PropertiesProvider
 	// NewIterator returns an unpositioned iterator in the request's direction.
 	// The request stays valid until the iterator is closed.
 	NewIterator(request *Request) Iterator
 }
 
-// FileSource is a Source whose memory is mostly not in the processor's cache. A read calls the first three methods
+// FileSource is a Source whose memory is mostly not in the processor's cache. A read calls the first two methods
 // for several sources in a row, so that their cache misses overlap. None performs I/O.
 type FileSource interface {
-	// LocateFilterLine returns nil, or a line that does not match request.Key if Get would append no delta.
-	LocateFilterLine(request *Request) *FilterLine
 	// PrefetchFields and then PrefetchKeys precede GetScanProperties.
 	PrefetchFields()
 	PrefetchKeys()

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
+	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -85,6 +86,7 @@ func (b *block) findKey(key []byte, hash uint64) int {
 			return -1
 		}
 		position += distance
+		prefetch.GetSliceSpan(b.GetEntries(position, position+1)).Load() // The cache misses of the key and the cells overlap.
 		if bytes.Equal(b.GetKey(position), key) {
 			return position
 		}

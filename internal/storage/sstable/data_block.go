@@ -70,10 +70,7 @@ func (b *dataBlock) decodeDelta(position int, request *merge.Request, delta *row
 		*buffer = b.columns.DecodeDelta((*buffer)[:0], position, delta)
 		return
 	}
-	prefetch.GetSliceSpan(b.rows.GetEntries(position, position+1)).Load() // The copy would wait for a second cache miss.
-	b.rows.DecodeDelta(position, delta)
-	*buffer = delta.Append((*buffer)[:0])
-	_, _ = delta.Decode(*buffer) // Append has written it.
+	*buffer = b.rows.CopyDelta((*buffer)[:0], position, delta)
 }
 
 // storedKeyBit distinguishes the cache key of a stored block from that of its payload.
@@ -95,7 +92,6 @@ func (r *Reader) findCachedBlock(view *dataBlock, blocks *partition, location ha
 	}
 	key := r.getCacheKey(location)
 	if !blocks.isColumnar() {
-		r.cache.Prefetch(r.getStoredKey(location))
 		if payload := r.cache.Probe(key, getPriority(access)); payload != nil {
 			if request.HoldsManyBlocks && access == merge.AccessPoint {
 				buffer := lender.LendBuffer()

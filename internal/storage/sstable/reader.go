@@ -59,11 +59,11 @@ func (r *Reader) Close() {
 // emptyFilterLine is never written.
 var emptyFilterLine merge.FilterLine
 
-// LocateFilterLine implements merge.FileSource.
+// LocateFilterLine implements merge.Source.
 func (r *Reader) LocateFilterLine(request *merge.Request) *merge.FilterLine {
 	switch file := &r.metadata; {
 	case !r.isLoaded.Load() || file.hasRangeTombstones:
-	case file.suffixRange.ExcludesKey(request.Key, &request.KeySuffix):
+	case file.suffixRange.ExcludesSuffix(request.KeySuffix.ParseKey(request.Key, file.suffixRange.Format)):
 		return &emptyFilterLine
 	case len(file.filter) > 0:
 		return file.filter.GetLine(request.KeyHash)
