@@ -54,8 +54,27 @@ The kernels are assembly, because Go's vector package needs a build flag. Other 
 - Comparing a correction's key as a number, adding a bitmap's patches from registers, and prefetching no block for a scan of one column: under 2% together (12d462f9, removed in a79b74a1).
 - Reading each filter line as it is located, without a second loop: within the noise. It was not committed.
 
+## Gets in row blocks
+
+A get among 32 files took 8,900 instructions with a few readings in each file, and 9,600 with uploads. Release 0.5.0 took 7,300 for both, and it now takes 7,400 and 8,000. Each is the difference of two runs under Cachegrind, for 200,000 gets. Testing the files' filters had grown from 14–15% of the profile to 23–24%.
+
+Each build ran as one process with the files of `BenchmarkBacklog` or `BenchmarkFile`, after six passes over its 65,536 keys. The processes took turns of 20,000 gets on one core of the busy Intel machine, 120 to 200 times. A figure is the median ratio of CPU time to 0.5.0, and equal builds differ by up to 0.02. Each line adds to the previous one.
+
+| Change | 32 files: a few readings; uploads | Random keys |
+| --- | --- | --- |
+| Before | 1.08; 1.11 | 1.03 |
+| The copy for [B106](bug-B106-reads-of-many-files-exceed-memory.md) takes the entry's bytes. It had decoded, encoded and decoded the row. | 1.05; 1.08 | 0.99 |
+| The row's prefetch precedes the comparison of its key. JSON and `BenchmarkManyRegions` gain 1%, which is within the noise. | 1.05; 1.09 | 0.98 |
+| `LocateFilterLine` is a method of every source, so a get asserts no type | 1.02; 1.05 | 0.98 |
+| No prefetch of the stored block's table entry before the lookup of its payload | 0.97; 0.99 | 0.94 |
+| The test of the range of suffixes is inlined | 0.91–0.93; 0.94–0.96 | 0.92–0.94 |
+
+The removed prefetch gained nothing with a cache of 12 MiB either, where a get decodes its block. `BenchmarkManyRegions`' gets take 0.94 (flushed) and 0.99 (compacted) of their previous time.
+
+Three more attempts were not committed. Probing 32 filters at once, not 16, took 4 to 7% longer. Omitting the prefetch of the index, or of the partition, changed gets among 32 files by about 1% at most: the first after the other changes, and the second by itself.
+
 ## What stands in the way
 
 - **An aggregate of integers** takes 3.5 µs for a block of 300 rows. A block of 1,024 decimals shows that 1.6 µs of that are the entry into a block: the cache, 20 headers, the first key and the reducer's batch. That is 5 ns a row; groups take 2.6, corrections 1.6 and the numbers 2.3. No function has 6% of the profile. Blocks of 8 KiB took 15% less, but a get from disk would read twice as much, and the cache would hold half as many rows that gets need.
 - **A get** parses about 30 headers, at some 190 instructions a column, where a decoded row block is copied. Headers of a fixed size could be read in place, but by arithmetic would add 13% to the file. Row blocks from 0.4% of tombstones on [were tried](targets-of-sorted-file-4.md#against-release-050). They double the size, and make remote scans seven times slower.
-- **Gets among 32 files** take 0.95 to 1.2 times as long as in 0.5.0 on the Intel machine, and 1.26 to 1.35 times on the AMD one, where no profile was taken. Files of version 3 were nearly as slow there, so most of the cause is in the reader. The candidates are the copy of the row for [B106](bug-B106-reads-of-many-files-exceed-memory.md), and the prefetches, which pay when the processor's cache has nothing of a region.
+- **Gets among 32 files** took 1.26 to 1.35 times as long as in 0.5.0 on the AMD machine, where no profile was taken. They have not run there since [the changes above](#gets-in-row-blocks). Their causes explain a tenth on the Intel machine, and they still take 2 to 9% more instructions than in 0.5.0.

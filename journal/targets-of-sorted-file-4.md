@@ -1,6 +1,6 @@
 # The targets of sorted file 4 and time windows
 
-The sizes, the writes, remote scans, seven years and the uploads meet their targets. The aggregate of integers misses its target by a third, and some gets by a tenth. Gets, and some writes, are over 10% slower than in release 0.5.0. [The last changes](speed-of-columnar-blocks.md) say what stands in the way.
+The sizes, the writes, remote scans, seven years and the uploads meet their targets. The aggregate of integers misses its target by a third, and some gets by a tenth. Gets with few column tombstones, and some writes, are over 10% slower than in release 0.5.0. Other gets meet that limit on an Intel machine, and were not measured again on the AMD one. [The last changes](speed-of-columnar-blocks.md) say what stands in the way.
 
 ## Method
 
@@ -61,6 +61,21 @@ Each figure is the ratio of the medians. Cached blocks of 0.5.0 are decoded, whi
 | Decimal text, which has none | 0.16 | 0.61 | 0.92 | 1.14 | 0.98 | 1.78; 4.42 | 0.34; 0.02 |
 
 Writes of random keys took 431 ns in these three runs, but 276 to 286 in three runs beside fewer other benchmarks, against 249 to 300 for 0.5.0. On the Intel machine, with both releases at once on one core, those writes took 1.04 to 1.15 times as long, and the lowest times of gets were 0.95 to 1.2 times those of 0.5.0 for random keys and for 32 files.
+
+### Gets after their last changes
+
+[Five later changes](speed-of-columnar-blocks.md#gets-in-row-blocks) shortened gets. These ratios to 0.5.0 are from the Intel machine only, by that entry's method. A range has two runs. Wide rows and row tombstones were not measured again.
+
+| Rows | Before | After |
+| --- | --- | --- |
+| 32 files with a few readings of each meter | **1.05–1.07** | 0.91 |
+| 32 files with a day of some meters | **1.08–1.09** | 0.94–0.95 |
+| The same with a cache of 12 MiB | | 0.99; **1.06** in a shorter run |
+| JSON | 0.99 | 0.93 |
+| Random blobs | 0.97 | 0.91 |
+| Random keys | 1.00–1.01 | 0.92 |
+| Three versions | 1.00 | 0.98 |
+| 1% column tombstones, which are columnar blocks | **1.44** | **1.45** |
 
 ### Before the last changes
 
