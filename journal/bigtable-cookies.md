@@ -14,7 +14,7 @@ L39 proves that no rule by content is right. The proof overlooked that the Go an
 | --- | --- |
 | Go or Java `MutateRow` and `MutateRows` | An attempt without a cookie applies nothing, and gets `Unavailable`, `RetryInfo` and a cookie. |
 | Go, with an aggregate input or a batched server timestamp, without an HTTP/2 proxy | The cookie is in the reply's headers. The write follows the client's answer to a ping. |
-| Sent only once, or with tokens | Unless the caller is direct, the write follows the confirmation of the headers, after which a proxy cannot make gRPC repeat it. |
+| Sent only once, or with tokens and [no support for cookies](bug-W1300-token-resend-gets-definite-error.md) | Unless the caller is direct, the write follows the confirmation of the headers, after which a proxy cannot make gRPC repeat it. |
 | Any other | Records, or a refusal. |
 
 The cookie holds a request id from the gateway's estimate of cluster time, three counts of entries, and the id of the table. The gateway stores nothing.

@@ -653,6 +653,10 @@ Reading found no fault in the expiry clock, the group of a schema change, the ev
 
 Changes of a table's SQL schema under faults; expiry with skewed cluster time; SQL through a gateway under faults; the changes after 74eea8e2 by reading; real power losses, data beyond memory and real machines.
 
+## The last check of 0.6.0
+
+A model that had written none of the code read the gateway's shedding, and found [W1300](bug-W1300-token-resend-gets-definite-error.md), [W1301](bug-W1301-split-reset-ends-call-as-internal.md) and [H1302](bug-H1302-stopped-caller-fills-gateway.md).
+
 ## Open points of a code review
 
 A review of the changes from d620c62 to 87113dd proved one lasting outage, which 1797362 fixes: a silent connection with 16 expired calls refused every later one. It also raised three points that no test has reproduced, and that are unchanged.

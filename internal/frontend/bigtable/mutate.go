@@ -45,7 +45,7 @@ const (
 	// protectedByHeaderCookie is for a call that some releases of the Go client resend, and others send only once. Its first
 	// attempt must apply, so it needs the caller's own confirmation of the cookie, which an HTTP/2 proxy prevents.
 	protectedByHeaderCookie
-	// protectedByCaller is for a call that has tokens, or that its client sends only once.
+	// protectedByCaller is for a call that has only tokens to identify it, or that its client sends only once.
 	protectedByCaller
 	// protectedByRecords is for any other call; see resend.go.
 	protectedByRecords
@@ -55,10 +55,10 @@ func selectProtection(ctx context.Context, request dataRequest, sources []rowWri
 	switch {
 	case hasCookie(ctx):
 		return protectedByCookie
-	case !slices.ContainsFunc(sources, func(source rowWrite) bool { return !hasToken(source) }):
-		return protectedByCaller
-	case !supportsCookies(ctx):
+	case !supportsCookies(ctx) && slices.ContainsFunc(sources, func(source rowWrite) bool { return !hasToken(source) }):
 		return protectedByRecords
+	case !supportsCookies(ctx):
+		return protectedByCaller
 	case !hasUserAgent(ctx, goUserAgent):
 		return protectedByCookie
 	}

@@ -89,3 +89,25 @@ func TestResendAfterARevokedRightGetsUnknown(t *testing.T) {
 		requireStatus(t, codes.PermissionDenied, "lacks the write right", meter.mutateRow(t.Context(), "k1", putText))
 	})
 }
+
+// admitBulkRequest and checkWriteRight take an attempt without a cookie for one before which nothing has applied.
+func TestCallerWithCookiesAndTokensAppliesNothingWithoutACookie(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		entry := formatEntry("k1", fmt.Sprintf(`%s idempotency { token: "12345678" start_time { seconds: %d } }`, putText, time.Now().Unix()))
+		ctx := f.fetchCookie(t, entry)
+		require.Empty(t, f.readValues(t, ""))
+		requireEntryCode := func(ctx context.Context, expectedCode codes.Code) {
+			entryCodes, err := f.mutateRows(ctx, entry)
+			require.NoError(t, err)
+			require.Equal(t, []int32{int32(expectedCode)}, entryCodes)
+		}
+		requireEntryCode(ctx, codes.OK)
+		f.deleteWrittenRow("k1")
+
+		requireEntryCode(f.fetchCookie(t, entry), codes.OK)
+		require.Empty(t, f.readValues(t, ""), "the token also protects a call with another cookie")
+
+		require.NoError(t, f.native.Drop(t.Context()))
+		requireEntryCode(ctx, codes.Unknown)
+	})
+}
