@@ -220,14 +220,15 @@ func (c *Conn) Write(data []byte) (int, error) {
 			replaceCode(endOffset, http2.ErrCodeInternal)
 		case head.frameType == http2.FrameRSTStream && head.value == uint64(http2.ErrCodeProtocol):
 			if value, isCarrier := c.filter.refusedCalls.LoadAndDelete(head.streamID); isCarrier {
-				// The status of the carrier's own call must precede the reset. If a part of that is written, the call ends as Internal.
-				calls := value.([]refusedCall)
+				// The status of the carrier's own call must precede the reset. If a part of that is written, the call is refused as
+				// unprocessed, so that its client repeats it: Internal would deny that an earlier attempt has applied.
+				calls, code := value.([]refusedCall), http2.ErrCodeRefusedStream
 				if endOffset >= resetFrameBytes {
 					copyUpTo(endOffset - resetFrameBytes)
 					c.output = appendRefusals(c.output, calls[:1])
-					replaceCode(endOffset, http2.ErrCodeNo)
+					code = http2.ErrCodeNo
 				}
-				copyUpTo(endOffset)
+				replaceCode(endOffset, code)
 				c.output = appendRefusals(c.output, calls[1:])
 			}
 		case head.frameType == http2.FrameGoAway:

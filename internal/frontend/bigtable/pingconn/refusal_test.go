@@ -223,7 +223,7 @@ func TestRefusalsAreWrittenWithTheResetOfTheirCarrierAtEverySplit(t *testing.T) 
 		}
 		firstRefusal := slices.Concat(appendRefusals(nil, []refusedCall{{1, testRefusal}}), encodeReset(http2.ErrCodeNo))
 		if offset > len(ping) && offset < len(ping)+len(reset) {
-			firstRefusal = reset
+			firstRefusal = encodeReset(http2.ErrCodeRefusedStream)
 		}
 		require.Equal(t, slices.Concat(ping, firstRefusal, appendRefusals(nil, []refusedCall{{3, testRefusal}}), ping), base.takeWritten(), "offset=%d", offset)
 	}
