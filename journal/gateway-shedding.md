@@ -36,7 +36,7 @@ Single runs of `BenchmarkOverload/gateway_frames` at five times the capacity, on
 | --- | --- |
 | The refusal below gRPC (5e1323ad) | 64% at two and at five times. The filter takes 6 to 9% of the core, at 65,000 refusals a second. |
 | A handler grows its stack once, to 16 KiB | `morestack` fell from 15 to 4%. A growth to 8 KiB left 11%. |
-| Open calls are counted at their frames | With 256 connections, 54% instead of 0 |
+| Open calls are counted at their frames | With 256 connections, 54% instead of 0. The count now [ends with the handler](bug-H1302-stopped-caller-fills-gateway.md). |
 | Shedding lasts 5 s instead of 1, before the calls may accumulate again | 61% with 1 s, and 84% without an end. A closed loop of over 1,000 callers needs that end. |
 | Shedding from 250 calls instead of 1,000 (not kept) | 40%: shorter passes over the connections need more system calls |
 | Refusals by the gateway's own client count as turnover (c40ab6ad) | Two runs with 256 and 1,000 connections had stayed at 2%. In another, that client refused calls while 10,000 were in progress, so shedding began late. No later run was below 37%, which does not prove this cause. |

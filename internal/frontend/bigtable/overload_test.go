@@ -1,12 +1,14 @@
 package bigtable
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 
@@ -35,6 +37,25 @@ func TestOnlyALastingOverloadShedsReads(t *testing.T) {
 		time.Sleep(overloadMemory)
 		f.adapter.callCount.Store(fullCallCount)
 		require.NoError(t, readRows())
+	})
+}
+
+func TestUnreadRepliesOfOneCallerRefuseNoOtherCall(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const windowBytes, valueBytes = 64 << 10, 2 << 10
+		require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell(strings.Repeat("x", valueBytes))))
+		stopped, _ := f.dialFrom("stopped", adapterHost+":3", grpc.WithStaticConnWindowSize(windowBytes))
+		f.Fabric.Block(adapterHost, "stopped")
+		defer f.Fabric.Heal()
+		request := &bigtablepb.ReadRowsRequest{TableName: tableName, RowsLimit: 1, Rows: &bigtablepb.RowSet{RowKeys: [][]byte{[]byte("k1")}}}
+		for index := range maxCallCount + windowBytes/valueBytes {
+			require.NoError(t, getError(stopped.data.ReadRows(t.Context(), request)))
+			if index%100 == 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		time.Sleep(time.Second)
+		require.Len(t, f.readValues(t, ""), 1)
 	})
 }
 

@@ -203,6 +203,7 @@ func (s *Server) registerService(description grpc.ServiceDesc, service any) {
 	for index, method := range streams {
 		streams[index].Handler = func(service any, stream grpc.ServerStream) error {
 			growStack(false)
+			defer pingconn.EndCall(stream.Context())
 			startTime := time.Now()
 			result := convertCallError(stream.Context(), s.admitCall(method.Handler, service, stream))
 			s.callDurations.WithLabelValues(method.StreamName, result.Code().String()).Observe(time.Since(startTime).Seconds())

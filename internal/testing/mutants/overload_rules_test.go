@@ -38,6 +38,11 @@ func init() {
 			"frontend/bigtable/pingconn", "ServedCallsKeepTheirHeaders",
 		},
 		{
+			"overload: an unread reply is no call in progress",
+			"frontend/bigtable/server.go", "defer pingconn.EndCall(stream.Context())", "",
+			"frontend/bigtable", "UnreadRepliesOfOneCaller",
+		},
+		{
 			"overload: a shed write has an unknown outcome",
 			"frontend/bigtable/overload.go", "case isShed && isRead:", "case isShed && len(call.FullMethodName) > 0:",
 			"frontend/bigtable", "ShedWriteHasAnUnknownOutcome",

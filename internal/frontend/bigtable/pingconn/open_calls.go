@@ -1,12 +1,13 @@
 package pingconn
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 )
 
-// openCalls are the streams of a connection from their first frame to their last. A count in
-// the handlers would miss the goroutines that have not run yet, which are most in an overload.
+// openCalls are the streams of a connection from their first frame to their last, or to EndCall. A count
+// in the handlers would miss the goroutines that have not run yet, which are most in an overload.
 type openCalls struct {
 	// totalCount is shared by the connections of a server.
 	totalCount *atomic.Int64
@@ -15,6 +16,9 @@ type openCalls struct {
 	// streamIDs is nil once the connection has ended.
 	streamIDs map[uint32]struct{}
 }
+
+// EndCall follows the handler of the call with ctx. Its last frame may wait indefinitely for a caller that does not read.
+func EndCall(ctx context.Context) { GetConn(ctx).filter.removeCall(GetStreamID(ctx)) }
 
 func (o *openCalls) addCall(streamID uint32) {
 	o.mutex.Lock()

@@ -33,9 +33,17 @@ type awaitedAck struct {
 	probed     chan struct{}
 }
 
+// streamIDField is found once, because a search by name allocates.
+var streamIDField struct {
+	sync.Once
+	reflect.StructField
+}
+
 // GetStreamID returns the HTTP/2 stream of the call with ctx, which gRPC does not export.
 func GetStreamID(ctx context.Context) uint32 {
-	return uint32(reflect.ValueOf(grpc.ServerTransportStreamFromContext(ctx)).Elem().FieldByName("id").Uint())
+	stream := reflect.ValueOf(grpc.ServerTransportStreamFromContext(ctx)).Elem()
+	streamIDField.Do(func() { streamIDField.StructField, _ = stream.Type().FieldByName("id") })
+	return uint32(stream.FieldByIndex(streamIDField.Index).Uint())
 }
 
 // WatchReply calls onEnd at most once, on another goroutine. isReceived is true if the caller has
