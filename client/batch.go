@@ -43,10 +43,6 @@ type batchFrame struct {
 	err     error
 }
 
-func (f *batchFrame) isFull() bool {
-	return len(f.entries) == clientrpc.MaxBatchSize || len(f.call.request) >= batchFrameBytes
-}
-
 // framePosition locates a write in its round. frame is nil if the write is held back.
 type framePosition struct {
 	frame *batchFrame
@@ -168,10 +164,6 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 		if entry.isDone {
 			continue
 		}
-		// Otherwise the reads of one server would be routed in every round whose window has them.
-		if frame := frames[entry.route.server.connection]; entry.write == nil && frame != nil && frame.isFull() {
-			continue
-		}
 		predecessor, hasPredecessor := latestWrites[string(entry.key)]
 		if hasPredecessor && predecessor.frame == nil {
 			continue
@@ -195,7 +187,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			frame.call.request = frame.call.request[:0]
 			frames[entry.route.server.connection] = frame
 		}
-		if hasPredecessor && frame != predecessor.frame || frame.isFull() {
+		if hasPredecessor && frame != predecessor.frame || len(frame.entries) == clientrpc.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
 			if entry.write != nil {
 				latestWrites[string(entry.key)] = framePosition{}
 			}

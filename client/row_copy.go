@@ -19,23 +19,11 @@ func (t *Table) WithRowReuse() *Table {
 	return &copied
 }
 
-// rowCopier copies small rows into shared blocks. data and cells are the current block, with the
-// lengths that are in use. They are replaced together, so no block references another.
+// rowCopier copies small rows into shared blocks. data and cells are the unused rests of the
+// current block. They are replaced together, so no block references another.
 type rowCopier struct {
 	data  []byte
 	cells []Cell
-}
-
-// copyBytes appends field to data, which has the capacity. It changes only a length, which needs no write barrier.
-func (c *rowCopier) copyBytes(field []byte) []byte {
-	if field == nil {
-		return nil
-	}
-	start, end := len(c.data), len(c.data)+len(field)
-	c.data = c.data[:end]
-	copied := c.data[start:end:end]
-	copy(copied, field)
-	return copied
 }
 
 // copyRow returns a copy of source. A new block has room for at most maxRowCount rows of its size.
@@ -47,25 +35,33 @@ func (c *rowCopier) copyRow(source Row, maxRowCount int) Row {
 			dataBytes += len(cell.Family) + len(cell.Qualifier)
 		}
 	}
-	if c.data == nil || dataBytes > cap(c.data)-len(c.data) || len(source.Cells) > cap(c.cells)-len(c.cells) {
+	if c.data == nil || dataBytes > len(c.data) || len(source.Cells) > len(c.cells) {
 		rowBytes := max(1, dataBytes+len(source.Cells)*int(unsafe.Sizeof(Cell{})))
 		rowCount := max(1, min(maxRowCount, maxCopyBlockBytes/rowBytes))
-		c.data, c.cells = make([]byte, 0, rowCount*dataBytes), make([]Cell, 0, rowCount*len(source.Cells))
+		c.data, c.cells = make([]byte, rowCount*dataBytes), make([]Cell, rowCount*len(source.Cells))
 	}
-	copied := Row{Key: c.copyBytes(source.Key)}
-	if start, end := len(c.cells), len(c.cells)+len(source.Cells); start < end {
-		c.cells = c.cells[:end]
-		copied.Cells = c.cells[start:end:end]
+	data := c.data
+	copyBytes := func(field []byte) (copied []byte) {
+		if field != nil {
+			copied, data = data[:len(field):len(field)], data[len(field):]
+			copy(copied, field)
+		}
+		return copied
+	}
+	copied := Row{Key: copyBytes(source.Key)}
+	if cellCount := len(source.Cells); cellCount > 0 {
+		copied.Cells, c.cells = c.cells[:cellCount:cellCount], c.cells[cellCount:]
 	}
 	for index := range source.Cells {
 		from, to := &source.Cells[index], &copied.Cells[index]
 		if isOlderVersion(source.Cells, index) {
 			to.Family, to.Qualifier = copied.Cells[index-1].Family, copied.Cells[index-1].Qualifier
 		} else {
-			to.Family, to.Qualifier = c.copyBytes(from.Family), c.copyBytes(from.Qualifier)
+			to.Family, to.Qualifier = copyBytes(from.Family), copyBytes(from.Qualifier)
 		}
-		to.Timestamp, to.Value = from.Timestamp, c.copyBytes(from.Value)
+		to.Timestamp, to.Value = from.Timestamp, copyBytes(from.Value)
 	}
+	c.data = data
 	return copied
 }
 
