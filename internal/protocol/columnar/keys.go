@@ -210,16 +210,11 @@ func (k *Keys) Validate() error {
 		overflow, distance := bits.Mul64(run.Step, uint64(run.End-run.Start-1))
 		last, carry := bits.Add64(run.First, distance, 0)
 		isInRange := run.Format == NoSuffix && run.End == run.Start+1 || overflow == 0 && carry == 0 && last <= run.Format.getMaxNumber()
-		key = k.AppendPrefix(key[:0], runIndex)
-		prefixBytes := len(key)
-		key = run.Format.AppendSuffix(key, run.First)
+		key = run.Format.AppendSuffix(k.AppendPrefix(key[:0], runIndex), run.First)
 		if run.Start == run.End || run.End > run.Start+1 && run.Step == 0 || !isInRange || len(key) > row.MaxKeyBytes || bytes.Compare(previous, key) >= 0 {
 			return fmt.Errorf("key run %d starts at %.64q and is %+v, expected ascending keys of 1 to %d bytes: %w", runIndex, key, run, row.MaxKeyBytes, row.ErrMalformed)
 		}
-		if last != run.First {
-			key = run.Format.AppendSuffix(key[:prefixBytes], last)
-		}
-		previous, key = key, previous
+		previous = run.Format.AppendSuffix(k.AppendPrefix(previous[:0], runIndex), last)
 	}
 	return nil
 }
