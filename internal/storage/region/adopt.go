@@ -104,14 +104,17 @@ func (e *Engine) checkIndexes(ctx context.Context, source *pb.Manifest, concurre
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(concurrency, 1))
 	for _, listed := range set.files {
-		group.Go(func() error {
-			checker := rowChecker{pacer: output{job: e.newJob(ctx, row.Range{}, source, pb.FilePurpose_FILE_PURPOSE_BULK)}}
-			listed.reader.MarkForeign()
-			return listed.reader.CheckIndex(func(byteCount int) error {
-				checker.paceBytes(byteCount)
-				return ctx.Err()
+		listed.reader.MarkForeign()
+		shareCount := max(min(concurrency, int(listed.reference.ReferencedBytes/(minDividedBytes/2))), 1)
+		for shareIndex := range shareCount {
+			group.Go(func() error {
+				checker := rowChecker{pacer: output{job: e.newJob(ctx, row.Range{}, source, pb.FilePurpose_FILE_PURPOSE_BULK)}}
+				return listed.reader.CheckIndex(shareIndex, shareCount, func(byteCount int) error {
+					checker.paceBytes(byteCount)
+					return ctx.Err()
+				})
 			})
-		})
+		}
 	}
 	return group.Wait()
 }

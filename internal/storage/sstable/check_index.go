@@ -12,7 +12,10 @@ import (
 // CheckIndex fails with ErrCorrupt unless the index, the filters and the bounds of keys and timestamps lead to
 // every row of the partitions within the bounds. It is for a file that this cluster has not written, whose
 // checksums show only that it is unchanged. It calls acquireBytes with the size of each block's rows.
-func (r *Reader) CheckIndex(acquireBytes func(byteCount int) error) error {
+//
+// A call checks every shareCount-th partition, so the check needs one call for each shareIndex below shareCount.
+// The order of the keys of two partitions follows from the search of the top index, which is monotonic.
+func (r *Reader) CheckIndex(shareIndex, shareCount int, acquireBytes func(byteCount int) error) error {
 	file, err := r.getMetadata(true)
 	if err != nil {
 		return err
@@ -20,7 +23,7 @@ func (r *Reader) CheckIndex(acquireBytes func(byteCount int) error) error {
 	c := indexChecker{reader: r, file: file, request: merge.Request{MayBlock: true, Access: merge.AccessScan}}
 	var window []byte
 	// The partition before the bounds has the last key that must be below them.
-	for c.partitionPosition = max(file.topIndex.findLowerBound(r.bounds.Start)-1, 0); c.partitionPosition < file.topIndex.count && r.bounds.EndsAfter(c.lastKey); c.partitionPosition++ {
+	for c.partitionPosition = max(file.topIndex.findLowerBound(r.bounds.Start)-1, 0) + shareIndex; c.partitionPosition < file.topIndex.count && r.bounds.EndsAfter(c.lastKey); c.partitionPosition += shareCount {
 		if err := r.loadPartition(file, c.partitionPosition, merge.AccessBulk, true, &c.blocks); err != nil {
 			return err
 		}

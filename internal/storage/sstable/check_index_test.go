@@ -2,6 +2,7 @@ package sstable_test
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -54,7 +55,10 @@ func TestFileWithForgedChecksumIsRefusedOrFindsItsRows(t *testing.T) {
 			sstable.RecomputeChecksum(content, bounds)
 			source := (&sstabletest.File{Buffer: *bytes.NewBuffer(content)}).Open(row.Range{}, blockcache.New(1<<20))
 			source.MarkForeign()
-			if source.CheckIndex(func(int) error { return nil }) != nil {
+			checkShare := func(index, count int) error { return source.CheckIndex(index, count, func(int) error { return nil }) }
+			isRefused := checkShare(0, 1) != nil
+			require.Equal(t, isRefused, errors.Join(checkShare(0, 3), checkShare(1, 3), checkShare(2, 3)) != nil, "seed=%d", seed)
+			if isRefused {
 				refusedCount++
 				continue
 			}
@@ -77,4 +81,20 @@ func TestFileWithForgedChecksumIsRefusedOrFindsItsRows(t *testing.T) {
 	}
 	t.Logf("%d files were accepted, and %d refused", acceptedCount, refusedCount)
 	require.Greater(t, acceptedCount, 100)
+}
+
+func TestSharesOfAnIndexCheckCoverEachBlockOnce(t *testing.T) {
+	var deltas []row.Delta
+	for index := range 40_000 {
+		deltas = append(deltas, *newDelta(3*index, 100))
+	}
+	var file sstabletest.File
+	writeDeltas(t, sstable.NewWriter(&file, 300), deltas)
+	source := file.Open(row.Range{}, blockcache.New(0))
+	countBlocks := func(shareIndex, shareCount int) (blockCount int) {
+		require.NoError(t, source.CheckIndex(shareIndex, shareCount, func(int) error { blockCount++; return nil }))
+		require.Positive(t, blockCount)
+		return blockCount
+	}
+	require.Equal(t, countBlocks(0, 1), countBlocks(0, 3)+countBlocks(1, 3)+countBlocks(2, 3))
 }

@@ -86,7 +86,7 @@ func checkFile(t *testing.T, random *rand.Rand, file *sstabletest.File, deltas [
 		}
 		source, request := file.Open(bounds, blockcache.New(int64(random.IntN(2))<<23)), newRequest()
 		if round < 2 {
-			require.NoError(t, file.Open(bounds, blockcache.New(0)).CheckIndex(func(int) error { return nil }))
+			require.NoError(t, file.Open(bounds, blockcache.New(0)).CheckIndex(0, 1, func(int) error { return nil }))
 		}
 		if round == 0 {
 			source.MarkForeign()
