@@ -1,6 +1,6 @@
 # The time of every feature, against 0.5.0
 
-**Result.** Nothing that was timed fails. The worst gaps were two kinds of SQL query, a bulk import into many regions, and the printing of rows; those are 2 to 80 times faster now. Slower than in 0.5.0 are short reads of columnar files, by a third to a half, Go scans that keep their rows, and restores. [Three costs](#what-remains) still grow faster than their input.
+**Result.** Nothing that was timed fails. The worst gaps were two kinds of SQL query, a bulk import into many regions, and the printing of rows; those are 2 to 80 times faster now. Slower than in 0.5.0 are short reads of columnar files, by a third to a half, long Go scans, and restores. [Their profiles](#profiles-of-the-regressions) led to one gain, a fifth of a restore. [Three costs](#what-remains) still grow faster than their input.
 
 ## Commands
 
@@ -81,7 +81,34 @@ Three of the regressions are the price of earlier decisions:
 - [Rows belong to the caller](row-ownership.md), unless it asks for `WithRowReuse`.
 - A write of the Go Bigtable client takes [two attempts](bigtable-cookies.md).
 
-The first `count` and `aggregate` of events, the flushes, the CSV export and the restores were not traced. Twenty counts in a row took 2.5 s in both releases, and 1.5 against 1.4 s on 512 regions. A restore now checks each file's index, which is the probable cause of its difference.
+The first `count` and `aggregate` of events, the flushes, the CSV export and `replicate` were not traced. Twenty counts in a row took 2.5 s in both releases, and 1.5 against 1.4 s on 512 regions.
+
+## Profiles of the regressions
+
+A build without the changes below alternated with 0.5.0 three times, each with its own client, on three cores of a busy machine. The table was like the one above, in one region, and each time is the mean of 5 or 30 repetitions. Times are in milliseconds.
+
+| | 0.5.0 | Now | Client's CPU | Servers' CPU |
+| --- | --- | --- | --- | --- |
+| `MultiGet` of 100,000 keys in random order | 294–318 | 303–342 | 256–282 → 163–184 | 277–288 → 389–423 |
+| In ascending order | 356–377 | **446–478** | 244–271 → 187–208 | 223–230 → 392–438 |
+| 10,000 scans of 5 rows | 107–111 | **137–146** | 138–146 → 175–189 | 127–137 → 169–176 |
+| The same by one `MultiScan` | 45–54 | **71–74** | 22–43 → 51–56 | 50–58 → 75–80 |
+| `Scan` of 100,000 rows | 8 | **34–37** | 7–8 → 54–60 | 5–6 → 5–6 |
+| With `WithRowReuse` | 8 | **13** | 7–8 → 14–15 | 5–6 → 4 |
+
+- **A multi-get** spends 22% of the server's time on the partition's runs, 15% on the block's headers and 15% on decoding the row. Each key parses both sets of headers again. Keeping parsed blocks between keys would be a new cache, and was not built.
+- **A short scan** spends about 27% of the server's time on decoding its rows, and 18% on the seek. In the client, the copies of a `MultiScan` take 22%, and the garbage collector 24%.
+- **A long scan** costs the client 25% for the copies, 32% for the garbage collector and 17% for decoding series. The [copies](row-ownership.md) need 80 bytes with three pointers for each cell.
+- **A restore** spent 30% of the servers' time on the check of the index, in one goroutine for each file, before the parallel check of the rows. Each check validates every block, which is 21% together.
+
+| Change, by itself | Before | After | Decision |
+| --- | --- | --- | --- |
+| Up to eight goroutines check a file's partitions (1ce54efc). Twelve restores of 400,000 readings. | 201–273, median 248 | 172–230, median 200 | Kept. 0.5.0 took 115–146, median 131. |
+| The validation of keys formats each prefix once (e955ef09). The same restores. | 240–316 | 244–301 | Removed in eb4fc55b |
+| A multi-get does not route a key again while its server's frame is full (accedf8d) | 288–300 | 287–290 | Removed in bc31d250 |
+| The copy of a scanned row changes lengths instead of pointers, for fewer write barriers (accedf8d) | 30.5–31.9 | 29.1–31.9 | Removed in bc31d250 |
+
+The index could also be checked beside the rows, or in their halves. Both would read a foreign file through an index that is not yet checked, so neither was built.
 
 ## What was changed
 
