@@ -93,10 +93,18 @@ const (
 )
 
 func newConn(base net.Conn, filter *callFilter) *Conn {
-	return &Conn{
+	conn := &Conn{
 		Conn: base, filter: filter, replyWatcher: replyWatcher{byStream: map[uint32]func(bool){}},
 		received: frameScanner{skipBytes: len(http2.ClientPreface)}, openTime: time.Now(),
 	}
+	checkCall := filter.checkCall
+	filter.checkCall = func(call Call) Refusal {
+		if conn.expectsSizeUpdate.Load() {
+			return nil
+		}
+		return checkCall(call)
+	}
+	return conn
 }
 
 // localAddress carries a Conn into the contexts of its calls.
@@ -207,6 +215,9 @@ func (c *Conn) Write(data []byte) (int, error) {
 	c.sent.scanFrames(data, func(head frameHead, endOffset int) {
 		if head.frameType == http2.FrameRSTStream {
 			c.filter.removeCall(head.streamID)
+		}
+		if head.frameType == http2.FrameHeaders {
+			c.expectsSizeUpdate.Store(false)
 		}
 		switch {
 		case head.frameType == http2.FrameHeaders && head.flags.Has(http2.FlagHeadersEndStream):

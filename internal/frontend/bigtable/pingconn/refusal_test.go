@@ -77,6 +77,36 @@ func TestServedCallsKeepTheirHeadersBetweenRefusedCalls(t *testing.T) {
 	callers.Wait()
 }
 
+func TestFirstReplyToAPeerWithASmallerHeaderTableHasTheSizeUpdate(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.Creds(WrapCredentials(insecure.NewCredentials(), checkMethod)))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, http2.ClientPreface)
+	require.NoError(t, err)
+	framer := http2.NewFramer(conn, conn)
+	require.NoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingHeaderTableSize, Val: headerTableBytes - 1}))
+
+	fetchReplyBlock := func(streamID uint32) []byte {
+		var block bytes.Buffer
+		require.NoError(t, hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: ":path", Value: refusedMethod}))
+		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true}))
+		for {
+			frame, err := framer.ReadFrame()
+			require.NoError(t, err)
+			if headers, isHeaders := frame.(*http2.HeadersFrame); isHeaders {
+				return headers.HeaderBlockFragment()
+			}
+		}
+	}
+	require.EqualValues(t, sizeUpdatePrefix, fetchReplyBlock(1)[0]&sizeUpdateMask)
+	require.EqualValues(t, testRefusal, fetchReplyBlock(3))
+}
+
 func TestEachEndOfACallLowersTheOpenCallCount(t *testing.T) {
 	filter := newTestFilter()
 	conn := newConn(&resetConn{}, filter)

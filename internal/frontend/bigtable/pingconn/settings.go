@@ -20,6 +20,8 @@ type peerSettings struct {
 	isParsed           bool
 	isGoOrCLibraryPeer atomic.Bool
 	isJavaLibraryPeer  atomic.Bool
+	// expectsSizeUpdate is set from a smaller HPACK table until gRPC's first header block, which confirms that size. A Refusal does not.
+	expectsSizeUpdate atomic.Bool
 }
 
 // scanPreface consumes the next received bytes.
@@ -37,6 +39,8 @@ func (s *peerSettings) scanPreface(data []byte) {
 		s.isGoOrCLibraryPeer.Store(isCLibrary || !hasPushSetting)
 		maxStreamCount, hasStreamLimit := settings.Value(http2.SettingMaxConcurrentStreams)
 		s.isJavaLibraryPeer.Store(hasStreamLimit && maxStreamCount == 0)
+		tableBytes, hasTableSize := settings.Value(http2.SettingHeaderTableSize)
+		s.expectsSizeUpdate.Store(hasTableSize && tableBytes < headerTableBytes)
 		s.preface, s.isParsed = nil, true
 	}
 }
