@@ -24,3 +24,7 @@ The kernels' loads and stores stay within `kernelMarginBytes` at every width. `c
 ## Tests
 
 None is weaker. Two checks follow the new state of a row and cover more rows, the size limit of rows with column tombstones is lower, and `FuzzPlan` and `FuzzSeries` also compare rows that arrive in bulk.
+
+## The last changes
+
+Another model reviewer read 97085eb3, e2a361aa, ac7259d6, 7500a256, 1ce54efc and the gateway's fixes up to 7058c6cb, and found no wrong answer, race or panic. 12,000 random plans with formulas, load curves and skip scans gave the same bytes from blocks and gathered rows as from single rows. 1, 2, 3 and 8 shares of `CheckIndex` each refused all 5,592 files with a repeated or descending key, at every row index. No test or mutant of the last audit is weaker, and its seven mutants are detected. The open estimate above was measured, and is unchanged. A flushed file of a region without bounds has a reference of 54 bytes. Distinct references of 58, 76 and 95 bytes take 1.5, 1.2 and 1.0 times the estimate on the heap, measured on 264,000 of them. So snapshots can use about 1.5 GiB of a coordinator's memory, with over 3 million such references. They then store about 180 MiB, and their stored bytes have an exact limit of their own, so the metastore's quota of 8 GiB is not at risk.
