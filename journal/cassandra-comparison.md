@@ -70,3 +70,19 @@ regiondb had 0.91, 0.38 and 3.0 times Cassandra's slow reads, where the target i
 regiondb's count follows from its design. The silent server owns a sixth of the reads, about one a millisecond, and each waits for the takeover. The detection alone takes 50 ms, which makes about 40 slow reads even with an instant takeover. Half of Cassandra's median is 51, and half of its best run 17. The count also grows with the load, whereas a speculative read costs the same at any load that Cassandra holds.
 
 Cassandra pays for that with [its guarantees](../peers/cassandra/README.md#guarantees-that-differ): it acknowledges two synced copies, and a row is not linearizable. The checker accepts that, because it does not require reads to be monotonic while a write is in flight. Lightweight transactions would be linearizable, at the price of Paxos rounds; they were not measured.
+
+## A round for release 0.6.0
+
+One round of `peers/compare cassandra hbase regiondb` at 7058c6cb, on 21 Intel cores. Other tests used the machine's other cores. No reply was wrong.
+
+| | regiondb | Cassandra | HBase |
+| --- | --- | --- | --- |
+| Slow reads of 375,000 | 52 | **3** | 137,981, and 1,610 requests failed |
+| Silent machine: longest read; write, ms | 64; 58 | **8; 33** | 30,007; 22,782 |
+| Crash: longest read; write, ms | 14; **16** | **9**; 23 | 11,672; 11,533 |
+| Median and p99 before the faults, ms: gets | **0.10; 0.19** | 0.88; 1.61 | 0.56; 1.88 |
+| Appends | **0.71; 2.9** | 2.4; 5.8 | 3.3; 6.9 |
+| Scans | **1.9; 6.3** | 19; 79 | 15; 55 |
+| Server cores before the faults; peak memory of a server, MiB | **1.4; 600** | 6.7; 5,323 | 4.8; 7,395 |
+
+Without a fault regiondb is at least twice as fast as both, on under a third of the cores. **Cassandra still has fewer slow reads,** because it asks another replica. 50 of regiondb's 52 came from the silent machine, whose lease must expire first. The host withheld 2.3 cores during HBase's run, and under 0.3 during the others.
