@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside, by a separate recorder or by new checks in `verify`. [The latest check](#the-check-of-060-with-joins-expiry-and-evictions) found no lost write and no wrong answer. [An earlier one](#the-check-of-060-under-overload) found two wrong answers after a schema change, which are fixed.
+**Result.** Each release is checked from outside, by a separate recorder or by new checks in `verify`. [The latest check](#the-last-check-of-060), of 06e99949, found no lost write and no wrong read. Its four bugs in the gateway's refusals are fixed. [An earlier one](#the-check-of-060-under-overload) found two wrong answers after a schema change, which are fixed.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](fault-catalogue.md#the-tests-of-each-promise), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -655,7 +655,51 @@ Changes of a table's SQL schema under faults; expiry with skewed cluster time; S
 
 ## The last check of 0.6.0
 
-A model that had written none of the code read the gateway's shedding, and found [W1300](bug-W1300-token-resend-gets-definite-error.md), [W1301](bug-W1301-split-reset-ends-call-as-internal.md) and [H1302](bug-H1302-stopped-caller-fills-gateway.md).
+A model that had written none of the code checked the changes from 35898522 to **06e99949**, the commit of its last round. All processes shared six cores of a busy machine. It wrote the four fixes below, which have had no second reader.
+
+### Promises and method
+
+| Promise | Check |
+| --- | --- |
+| P1: durable on three machines, and seen by every later read. P2: atomic rows. P3: ordered, complete scans. P4: one owner, and 30 s. P5: no value returns. | `verify` with new seeds, natively and through gateways. Clusters with TLS got crashes, clean stops, pauses, throttling and isolation from a script. |
+| They hold with wrong wall clocks, evictions and an upgrade from 0.5.0 | Runs with clock faults; a temporary build that evicts a random server about every 4 s; `--upgrade-from` |
+| A query reads each row once | The queries of `verify`. Beside the runs with TLS, `psql` also sent totals, groups and reverse scans through a gateway, and in the last round the first rows by a formula. Their 60,000 rows were unchanged while the regions moved, split and merged. |
+| A Bigtable write applies at most once, and not at all after a definite error | A separate recorder, which was not kept, offered up to 30,000 calls a second to a gateway on one core. Each write adds 1 to its own row, which a final scan compares with the outcome. Its callers were Google's Go client, and stubs with cookies, tokens, both or neither. A connection was reset every 2 s. All runs but one had node faults and a crash of the gateway. |
+| Shedding corrupts no connection, and needs an overload | Each get of that load is compared with its value, and some calls have long, unique headers. One run offered only 1,000 calls a second, and none was shed. A client was also stopped with unread replies. |
+
+| Runs of 40 to 90 s | 5798d538 to d048068c | 06e99949 |
+| --- | --- | --- |
+| Runs of `verify`; violations | 22; 0 | 8; 0 |
+| Of those through gateways; with TLS; with clock faults chosen; upgrades | 10; 2; 2; 3 | 4; 2; 1; 1 |
+| Recorded operations; of those queries | 1,582,503; 16,860 | 533,182; 5,865 |
+| Faults; moves, splits and merges; forced evictions | 312; 3,521; 39 | 123; 1,256; 41 |
+| Longest unavailability | 13.1 s | 9.7 s |
+| Queries of `psql`; wrong or failed | 257; 0 | 392; 0 |
+| Runs of the recorder; violations | 3; 0 | 1; 0 |
+| Its writes: acknowledged; refused; unknown | 140,895; 17,096; 520,218 | 99,140; 13,478; 287,690 |
+| Of the unknown ones, shed at their headers | 157,277 | 159,859 |
+| Its gets that were compared | 47,823 | 71,266 |
+
+**It can fail.** A build that gives shed writes `ResourceExhausted`, and lacks the fix of W1300, had 462 refused writes that had applied. An earlier run of that build showed none. It shared its cores with runs of `verify`, and only 1,711 writes were acknowledged.
+
+### Findings
+
+All four came from reading, and no release has them.
+
+| Bug | Finding |
+| --- | --- |
+| [W1300](bug-W1300-token-resend-gets-definite-error.md) | A caller with both cookies and tokens got a definite error for the resend of an applied write. |
+| [W1301](bug-W1301-split-reset-ends-call-as-internal.md) | A shed call could end with `Internal`. |
+| [H1302](bug-H1302-stopped-caller-fills-gateway.md) | One stopped caller made an idle gateway refuse all others. |
+| [B1303](bug-B1303-refusal-lacks-table-size-update.md) | A refusal broke a new connection with a smaller HPACK table. |
+
+Reading found no fault in the decoding of refused header blocks, a batch's turns (35898522), the eviction by a fence, the hedged reads of files, the copy of a get's row, the records for a reducer, or the divided check of a restored index.
+
+Under this mixed overload a gateway serves few reads, because writes have priority: 3 to 18% of the gets succeeded. Of the writes with an unknown outcome, 7 to 23% had applied. The cores were shared, so these are no measurements of goodput.
+
+### Not covered
+
+Python, Java and Node clients, and proxies, under overload; most of the SQL changes by reading; TLS with clock or disk faults; real power losses, data beyond memory and real machines.
 
 ## Open points of a code review
 
