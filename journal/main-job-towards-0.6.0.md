@@ -1,8 +1,61 @@
 # The main job on the way to 0.6.0
 
-**Result.** At ten times the load, two runs on a calm host had 22% and 4% of the slow reads of 0.5.0's one such run, so the target of a tenth is met in one of them. They had about a quarter of its calm p99s, and under a sixth of its longest read at a crash. The servers take an eighth less CPU, against a target of a half. In a third run, on a contended host, over half of the reads were slow. At the brief's load, an earlier commit had a seventh of the slow reads, and 15 to 17 ms at a crash. [Aged servers](#aged-servers) with a crash and a silent machine have half of the slow reads.
+**Result.** At the brief's load, the release has under a tenth of the slow reads of 0.5.0, and 12 to 13 ms at a crash, which meets both targets. At ten times the load, on a calm host, it has under a third of the calm p99s and a seventh of the longest read at a crash. **Three targets are missed there:** it has a fifth of the slow reads instead of a tenth, 7 to 12% less server CPU instead of half, and 127 to 140 ms with a silent machine instead of 100. [Aged servers](#aged-servers) with a crash and a silent machine had half of the slow reads at an earlier commit.
 
 Each comparison alternated on an otherwise idle virtual machine with 32 AMD EPYC cores. In the completed runs no reply was wrong, no request failed, and no server was fenced falsely. In a run marked *, the host withheld over 20 CPU-seconds. The machine differs between comparisons, and 0.5.0's own slow reads range from 78,000 to 162,000 without that mark, so only figures of one table compare.
+
+## The final comparison
+
+Each side had its own generator and client. All 18 runs completed, with no false failover, failed request or wrong reply. The later sections are of earlier commits.
+
+`regiondb bench --workload workloads/national-slice.json --tls --sample-final-scan 200`:
+
+| | 0.5.0 | fc70b476 | Target, for each pair |
+| --- | --- | --- | --- |
+| Slow reads of 10 million | 3,071,212*; 129,068; 95,323 | 343,676*; 21,782; 19,721 | A tenth: **missed**, with 11, 17 and 21% |
+| Those of the crash's second | 129,167*; 51,080; 49,472 | 37,688*; 16,276; 17,020 | |
+| Calm read p99, ms | 89.6*; 8.7; 6.6 | 78.3*; 2.5; 1.6 | A third: met in the two unmarked pairs |
+| Calm append p99, ms | 342*; 41.7; 35.1 | 103*; 13.2; 10.0 | A third: met |
+| Longest read at the crash, ms | 746*; 434; 440 | 88*; 60; 48 | A quarter: met |
+| Server CPU for an operation, µs | 57.7*; 60.2; 60.9 | 53.8*; 55.8; 53.4 | Half: **missed** |
+| Generator CPU for an operation, µs | 59.5*; 51.6; 50.7 | 51.8*; 50.4; 47.7 | |
+| p99 of the generators' lag, ms | 15.0*; 2.8; 2.2 | 4.2*; 0.39; 0.31 | |
+| Peak resident memory, MiB | 7,980*; 8,052; 8,050 | 5,316*; 5,922; 5,809 | |
+| CPU-seconds withheld in the measured 60 s | 91; 5.6; 1.0 | 35; 2.4; 0.5 | |
+| Seconds that the virtual CPUs waited for the host, with the preload | 212; 14; 1.5 | 69; 6.5; 1.0 | |
+
+The host was contended in the first pair, so only two pairs are valid. 0.5.0 was limited by its generators, so the gain is that of servers, clients and generators together. The crash's second alone has 13 and 18% of 0.5.0's slow reads, which is over the target. Nearly all other slow reads came in the next seconds, or in three bursts of 1,831 to 2,732, each on one server in a second in which it collected garbage.
+
+The same with a silent machine: ten readings a meter, a warm-up of 15 s, and 8 s with a `pause` from second 3 to the end.
+
+| | 0.5.0 | fc70b476 | Target |
+| --- | --- | --- | --- |
+| Longest read, ms | 796; 521; 367 | 127; 130; 140 | 100: **missed** |
+| Slow reads of 1.33 million | 165,173; 76,409; 51,491 | 28,325; 21,518; 22,128 | |
+| Those of the fault's second, by the timeline's own count | 95,097; 70,218; 49,083 | 24,727; 21,512; 22,138 | |
+| Read and append p99 of the 3 s before it, ms | 12.7, 40.7; 9.5, 35.3; 4.3, 12.9 | 2.4, 10.1; 1.7, 9.3; 1.6, 7.7 | |
+| Server and generator CPU for an operation, µs | 56, 57; 55, 55; 57, 54 | 51, 51; 51, 50; 51, 49 | |
+| Peak resident memory, MiB | 2,775; 2,590; 2,708 | 2,847; 2,790; 2,785 | |
+| CPU-seconds withheld in the measured 8 s | 5.5; 7.9; 0.6 | 1.1; 0.3; 0.2 | |
+
+The host withheld more from 0.5.0's first two runs, so its third is the fair one. [The clients' work](failover-at-peak-load.md) stands in the way.
+
+`regiondb bench --workload workloads/kobalt-tenth.json`, before each of those runs:
+
+| | 0.5.0 | fc70b476 | Target |
+| --- | --- | --- | --- |
+| Slow reads of 1.5 million | 432; 154; 124 | 17; 11; 12 | A quarter: met |
+| Those of the crash's second | 94; 112; 124 | 16; 11; 11 | |
+| Longest read at the crash, ms | 29.7; 29.9; 30.0 | 12.6; 13.1; 12.1 | 15: met |
+| Calm read p99, ms | 1.37; 1.00; 1.02 | 0.86; 0.82; 0.83 | |
+| Calm append p99, ms | 6.1; 4.9; 5.7 | 4.5; 4.2; 4.4 | |
+| Server CPU for an operation, µs | 118; 114; 110 | 115; 112; 110 | |
+| Generator CPU for an operation, µs | 137; 132; 126 | 132; 130; 129 | |
+| Peak resident memory, MiB | 505; 498; 470 | 437; 462; 427 | |
+| CPU-seconds withheld in the measured 60 s | 1.6; 0.7; 0.5 | 1.1; 0.5; 0.4 | |
+| Seconds that the virtual CPUs waited for the host, in both workloads | 46; 39; 3.6 | 8.1; 3.1; 1.5 | |
+
+The gateway's CPU, the writes of one server, and a silent machine at this load were not part of this comparison.
 
 ## Ten times the load
 
@@ -35,7 +88,7 @@ The five worst seconds, as second: slow gets. The crash is at second 30.
 
 The silent machine and the sections from [the brief's load](#the-briefs-load) on were not measured again at this commit.
 
-## What limits it now
+## What limited it at bd7c8f9c
 
 1. **The crash's second** has 45 and 64% of the slow gets of the unmarked runs. What remains there is [the clients' own work](crash-herd.md#a-second-timeline), about 180 µs each, on generator threads that are three quarters busy. The same work puts 100 ms with a silent machine out of reach with these generators.
 2. **One or two calm seconds** with 1,500 to 2,300 slow gets each have most of the rest. They were not traced. Such bursts coincided with collections before, but [a forced collection costs only 18 to 107 slow reads](collections.md#on-an-idle-machine) on a calm host, so a collection alone does not explain them.
