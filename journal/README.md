@@ -199,7 +199,6 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Four terabytes](four-terabytes.md)
 - [Four terabytes on sixty servers](four-terabytes-on-sixty.md)
 - [Where the time goes](where-the-time-goes.md)
-- [Where the time goes](where-the-time-goes.md)
 - [The national target](national-target.md)
 - [A thousand machines](thousand-servers.md)
 - [A review of the fixes of 0.6.0](review-of-0.6.0-fixes.md)

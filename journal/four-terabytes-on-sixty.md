@@ -71,7 +71,7 @@ Three faults came 8 to 10 s after their scheduled times, by an error in the sche
 3. **`check-stop` never allowed the first server to stop.** It waited for regions to return to other servers, and some were always returning. After 200 s it was abandoned.
 4. **A successor had up to 298 regions,** 2.2 times the mean, with up to six servers evicted at once.
 
-The first three are fixed: [B1003](bug-B1003-slow-server-loses-its-copies.md); [B1001](bug-B1001-replica-moves-accumulate.md) and [B1002](bug-B1002-handover-waits-for-a-copy.md); and [H1004](bug-H1004-check-stop-waits-for-evictions.md). The fourth is not. No fix has run on these machines.
+The first three are fixed: [B1003](bug-B1003-slow-server-loses-its-copies.md); [B1001](bug-B1001-replica-moves-accumulate.md) and [B1002](bug-B1002-handover-waits-for-a-copy.md); and [H1004](bug-H1004-check-stop-waits-for-evictions.md). The fourth is not. [Two later runs](where-the-time-goes.md) had the fixes.
 
 ### The restart
 

@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Result.** At the brief's size, a read takes 1.02 times as long as an echo, at the median and at the p99. The rest is the network and the machines' hosts. A write takes 1.6 times its limit. The long stalls come from machines that slow down by themselves, not from the injected faults.
+**Result.** At the brief's size, a read takes 1.02 times as long as an echo, at the median and at the p99. The rest is the network and the machines' hosts. A write takes 1.6 times its limit. Most long stalls come from machines that slow down by themselves, and [the changes against them](#the-second-run) did not remove those of over a second.
 
 ## The question
 
@@ -63,3 +63,50 @@ At three times the load the p99 is that of one generator, which fell behind. At 
 ## The second question
 
 Those cases led to three changes: an eviction is a fence again, a server that was silent must prove its speed before its regions return, and standbys survive changes of their holders. **Do they remove the stalls of over a second, and does the whole of `kobalt-4tb.json` now run by its documented procedure?** One machine does not have slow hosts that change by the minute, so this needs the same cluster.
+
+## The second run
+
+**The whole workload runs by its procedure, but stalls of over a second remain.** One run of the unchanged `kobalt-4tb.json` at b86a6589, by the same method on new machines, had no wrong reply and no failure among 476 million requests. The final scan of 859 million rows was right. The hosts were worse: they withheld 9% of the median server's time and 43% of the worst one's, and 10% and 53% of the generators'. **So the two runs do not rank the versions.** Four servers were slow when the table was created, and got none of its first regions.
+
+| Phase | Took | The limit | Half; 90%; the last | Servers: computing; sending; disk; withheld; waiting, % | Generators, the same | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load | 1,316 s | 49 s; 620 s for this code | 1,053; 1,100; 1,288 s | 20; 5 + 18; 0; 9; 48 | 15; 3 + 7; 0; 10; 66 | Slower machines, which lost 26 to 62% of their time. `bench` gives each generator a fixed share |
+| Aging | 85 s | 11 s; 43 s | 84.1; 84.7; 85.1 s | 17; 8 + 21; 3; 11; 41 | 6; 1 + 6; 0; 9; 77 | No tail |
+| Filling the caches | 171 s | 57 s | 80; 88; 170 s | 6; 6 + 10; 0; 9; 69 | 24; 1 + 6; 0; 5; 63 | Probably a slower machine: one lost 58% |
+| **The main job** | 60 s | 60 s | | 8; 6 + 33; 2; 8; 43 | 10; 8 + 18; 0; 12; 51 | |
+| Its reads: median; p99 | 2.73; 68.4 ms | 2.70; 66.6 ms | A second's stall of a server: 7; 15; 22 ms. Of a generator: 7; 17; 137 ms | 0.05 ms in the server on average | | A slower machine: the last generator lost 63% |
+| Its writes | 9.6; 85 ms | 6.2 ms | | 8.1 ms in the server | | The same |
+| Its scans | 6.9; 82 ms | 4.0 ms | | | | The same |
+| Its slow reads | 1,609,090 of 15 million | 1,594,200, at the echoes' share of 10.6% | | | | |
+
+Its crash hit a server that had been evicted and owned no region, so **these 60 s show no failover.** Outside the faults' windows of the whole run, 12.07% of the reads and 11.88% of the echoes were slow: 641,340 reads of 340 million above their share.
+
+The targets are the longest stall of the first 30 s, which was 136 ms, plus 100 ms for a crash, 200 for a silent machine, 700 for a rack, and nothing for a return or a restart.
+
+| Fault | Longest stall, ms | In its return, ms | | Cause |
+| --- | --- | --- | --- | --- |
+| A crash | 144 | 152 | Met; its return missed | |
+| Two power losses | 95; 116 | 229; 299 | Met; their returns missed | |
+| A machine cut off | 689 | 79 | Missed | Not traced. Such a cut takes about a second to reach all machines |
+| A machine paused | 584 | 100 | Missed | The fence came after 440 ms, probably because earlier delays had raised the timeout, and the takeover took 183 |
+| A rack cut off | 2,604 | 569 | Missed | Requests took up to 2.3 s on one successor, which had 10% of its time withheld ([H1340](bug-H1340-stall-after-overlapping-failures.md)) |
+| A rack with a coordinator | 808 | 740 | Met; its return missed | One of its servers was losing 63% of its time |
+| The restart of all 63 nodes, with `check-stop`, in 850 s | 74 for the median server; 554 and 1,905 for the worst two | | Met for most | Not traced. One handover failed after 10 s, because too few machines accepted a copy |
+
+The leader also evicted 85 slow servers, and fenced 33 silent ones that no fault had hit. Of the 1,400 seconds, 52 had a stall above 300 ms, and 12 above a second. The longest, 3,351 ms, was on a server that had 213 regions and lost 62% of its time, until it was fenced as silent. The slowest server of five other such episodes lost 53 to 66%. On average 98 to 99.7% of the regions had a standby in each 100 s, and a server had up to 256 regions, or 1.9 times the mean.
+
+| Times the brief's load | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Completed a second | 340,000 | 681,000 | 1,024,000 | 1,353,000 of 1,360,000 |
+| Median and p99 of reads, ms | 2.7; 31 | 5.9; 100 | 15; 864 | 26; 3,736 |
+| Of echoes | 2.6; 31 | 5.8; 97 | 15; 852 | 26; 3,736 |
+| The worst server's median stall; the worst generator's, ms | 20; 42 | 44; 108 | 234; 627 | 712; 4,357 |
+
+No server stayed saturated this time, and the generators were the limit.
+
+## What stands in the way
+
+- **Slow reads on these machines.** 98% of them are matched by echoes, and a get spends 0.05 ms in its server. Only a second request to another machine would hide a slow server, which the rule of no reads from a standby forbids. Nothing hides a slow client's machine.
+- **Stalls of slow machines.** Detection needs a second of evidence, and at most a tenth of the machines may be evicted. That limit was reached in both runs. [Not evicting at all](slow-machines.md) had fewer reads above 100 ms in a local run, but nearly twice the slow reads.
+- **More load.** At four times the brief's, a server's process takes 24% of its machine, and the tunnel and the volume 38%. A request of a mostly idle connection takes three packets, and [TCP cannot do with fewer](request-cpu-floor.md).
+- **The load** takes 20 to 27 times the disk's limit. Its servers spend 2 µs a row, half of it on decoding, checking and converting the client's mutations. It is not the main job, and was not worked on.
