@@ -81,6 +81,7 @@ func TestMessagesEqualPostgres(t *testing.T) {
 		{&pgproto3.Bind{PreparedStatement: "series"}}, {bindSeries("", "x")}, {bindSeries("", "9"), &pgproto3.Execute{}, &pgproto3.Execute{}},
 		{bindSeries("", "2"), &pgproto3.Execute{}, &pgproto3.Execute{}},
 		{bindSeries("", "5"), &pgproto3.Execute{MaxRows: 2}}, {&pgproto3.Execute{}},
+		{bindSeries("", "9"), &pgproto3.Execute{MaxRows: 7}}, {bindSeries("", "9"), &pgproto3.Execute{MaxRows: 5}, &pgproto3.Execute{MaxRows: 1}},
 		query("BEGIN"),
 		{bindSeries("a", "4"), bindSeries("b", "5"), &pgproto3.Execute{Portal: "a", MaxRows: 2}, &pgproto3.Execute{Portal: "b", MaxRows: 1}},
 		query("SELECT 1"),
@@ -250,6 +251,17 @@ func TestCursorThatReadsSettingsIsRefusedAfterTheyChange(t *testing.T) {
 			assert.Equal(t, "b", runQuery(connection, "BEGIN; DECLARE c CURSOR FOR "+query+"; FETCH c"))
 			assert.Equal(t, "0A000", runQuery(connection, "SET application_name = 'c'; FETCH c"))
 			assert.Equal(t, "34000", runQuery(connection, "ROLLBACK; BEGIN; DECLARE h CURSOR WITH HOLD FOR "+query+"; SET LOCAL application_name = 'd'; COMMIT; FETCH h"))
+		}
+	})
+}
+
+// runWithFixture also fails if the goroutine of a portal remains.
+func TestErrorOfASuspendableQueryReachesTheCaller(t *testing.T) {
+	runWithFixture(t, Config{}, func(t *testing.T, f *fixture) {
+		connection := f.openConnection(nil)
+		for _, text := range []string{"SELECT sum(1 / (meter_id - 7)) FROM readings", "SELECT 1 / (meter_id - 7) FROM readings"} {
+			assert.Contains(t, exchangeMessages(t, connection, messages{&pgproto3.Parse{Query: text}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 50}}), value.DivisionByZero)
+			assert.Equal(t, value.DivisionByZero, runQuery(connection, "DECLARE h CURSOR WITH HOLD FOR "+text+"; FETCH ALL h"))
 		}
 	})
 }

@@ -105,13 +105,19 @@ func hasOuterOrder(text string) bool {
 	return strings.Contains(text, "ORDER BY")
 }
 
-// checkCases requires PostgreSQL's outcome. A random query may instead be refused, or fail in
-// another way where PostgreSQL fails, but most must have rows.
 func checkCases(t *testing.T, session *Session, cases []testCase) {
+	checkOutcomes(t, fmt.Sprint("disablesPushdown=", session.disablesPushdown), cases, func(text string, parameters ...string) outcome {
+		return runQuery(t.Context(), session, text, parameters...)
+	})
+}
+
+// checkOutcomes requires PostgreSQL's outcome. A random query may instead be refused, or fail in
+// another way where PostgreSQL fails, but most must have rows.
+func checkOutcomes(t *testing.T, pathName string, cases []testCase, run func(text string, parameters ...string) outcome) {
 	randomCount, nonemptyCount, failureCount := 0, 0, 0
 	for _, c := range cases {
-		require.Empty(t, runQuery(t.Context(), session, "SET TIME ZONE '"+c.zone+"'").errorCode)
-		actual, expected := runQuery(t.Context(), session, c.text, c.parameters...), c.expected
+		require.Empty(t, run("SET TIME ZONE '"+c.zone+"'").errorCode)
+		actual, expected := run(c.text, c.parameters...), c.expected
 		if c.isRandom {
 			randomCount, nonemptyCount = randomCount+1, nonemptyCount+min(len(actual.rows), 1)
 		}
@@ -132,7 +138,7 @@ func checkCases(t *testing.T, session *Session, cases []testCase) {
 		describe := func(o outcome) string {
 			return fmt.Sprintf("%s %s %v, %d rows, from row %d: %q", o.errorCode, o.errorMessage, o.columns, len(o.rows), index, o.rows[index:min(index+2, len(o.rows))])
 		}
-		t.Errorf("zone %s, disablesPushdown=%v: %s\nexpected: %s\nactual:   %s", c.zone, session.disablesPushdown, c.text, describe(expected), describe(actual))
+		t.Errorf("zone %s, %s: %s\nexpected: %s\nactual:   %s", c.zone, pathName, c.text, describe(expected), describe(actual))
 		failureCount++
 		require.Less(t, failureCount, 40)
 	}

@@ -165,6 +165,7 @@ func runQuery(ctx context.Context, session *Session, text string, parameters ...
 		result, err = runStatement(ctx, session, statements[index], parameters)
 	}
 	if err != nil {
+		session.FailTransaction()
 		failure, _ := errors.AsType[*value.Error](err)
 		return outcome{errorCode: failure.Code, errorMessage: fmt.Sprint(failure.Message, " ", failure.Cause)}
 	}

@@ -10,7 +10,6 @@ package sql
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -140,7 +139,7 @@ func (s *Session) EndImplicitTransaction() {
 	}
 }
 
-// FailTransaction records an error outside Prepare and Execute, such as one of Parse.
+// FailTransaction must follow each error that the caller reports, after Execute has returned: it may call EndScope, which stops executions.
 func (s *Session) FailTransaction() {
 	if s.hasFailed = s.isExplicit; !s.isExplicit {
 		s.endTransaction(false)
@@ -167,13 +166,6 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.endScope(1, isCommitted)
 	s.current, s.savepoints, s.isExplicit, s.transactionStart = s.afterCommit, s.savepoints[:0], false, 0
 	s.addSavepoint("")
-}
-
-// recordError must be deferred before value.RecoverError.
-func (s *Session) recordError(err *error) {
-	if *err != nil && !errors.Is(*err, ErrStopped) {
-		s.FailTransaction()
-	}
 }
 
 // CheckTransaction panics if the transaction has failed, unless tree ends the failure.

@@ -35,7 +35,6 @@ type boundQuery struct {
 
 // Prepare checks a statement and plans it. parameterTypes may be short or have nil entries; the other types are inferred.
 func (s *Session) Prepare(ctx context.Context, parsed ParsedStatement, parameterTypes []*value.Type) (statement *Statement, err error) {
-	defer s.recordError(&err)
 	defer value.RecoverError(&err)
 	s.CheckTransaction(parsed.Tree)
 	statement, err = s.tryCachedSchemas(ctx, parsed.Tree, parameterTypes)
@@ -88,7 +87,7 @@ func (s *Statement) FormatSettings() string {
 	return fmt.Sprintf("%q", s.session.current.values)
 }
 
-// ErrStopped is the error with which emit ends an execution without failing the transaction.
+// ErrStopped is the error with which emit ends an execution that has not failed.
 var ErrStopped = errors.New("the caller needs no more rows")
 
 // Execute runs the statement with one value for each of ParameterTypes. It calls emit with each row as soon
@@ -96,7 +95,6 @@ var ErrStopped = errors.New("the caller needs no more rows")
 // command tag of PostgreSQL's protocol, such as "SELECT 3".
 func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit func(row []value.Value) error) (tag string, err error) {
 	session := s.session
-	defer session.recordError(&err)
 	defer value.RecoverError(&err)
 	session.CheckTransaction(s.tree)
 	emitRow := func(row []value.Value) {

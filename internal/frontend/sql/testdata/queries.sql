@@ -280,3 +280,7 @@ SELECT i FROM (VALUES (1, 0.10000000000000003), (2, 0.1), (3, 0.1000000000000000
 SELECT x FROM (VALUES ('abcdefghz'), ('abcdefgh'), (''), (NULL), ('abcdefgha'), ('ä')) v(x) ORDER BY x DESC
 SELECT sum(CASE WHEN $1::numeric <> 0 THEN kwh + 1 / $1::numeric END), max(CASE WHEN $1::numeric <> 0 THEN kwh * (1 / $1::numeric) END) FROM readings -- parameters: 0
 SELECT meter_id, time FROM readings WHERE kwh * $1::int + $2 > 9 ORDER BY kwh - $2 DESC, 1, 2 LIMIT 5 -- parameters: 4|0.25
+-- These fail before their first row, at their second row, and at their last row.
+SELECT sum(1 / (meter_id - 42)) FROM readings
+SELECT 1 / (meter_id - 2) FROM meters ORDER BY meter_id
+SELECT 1 / (meter_id - 100) FROM meters ORDER BY meter_id
