@@ -12,10 +12,12 @@ import (
 const (
 	// An id that is over maxRetainedLead ahead of cluster time is refused, and any other is
 	// remembered until the floor passes it. Only a step back of cluster time, or a release
-	// before 0.5.0, leaves ids further ahead. Those enter a forgotten range.
+	// before 0.5.0, leaves ids further ahead.
 	maxRetainedLead = 10 * time.Minute
-	// A forgotten range refuses no id within correctClockLead of cluster time, so
-	// it has lapsed when the clients with correct clocks reach it.
+	// maxStepLead exceeds each step that cluster time follows without an operator. Ids that are
+	// further ahead, or over maxRetainedLead while memory is short, enter a forgotten range.
+	maxStepLead = 16 * time.Minute
+	// A forgotten range whose end is too far ahead to be an issue time refuses no id within correctClockLead of cluster time.
 	correctClockLead       = time.Minute
 	maxForgottenRangeCount = 8
 )
@@ -54,18 +56,28 @@ func (h *Horizon) findForgottenRange(issueTime int64) *pb.IssueTimeRange {
 }
 
 // getAcceptedTime returns an issue time that is not refused.
-func (h *Horizon) getAcceptedTime(now int64) int64 { return max(h.Floor, now, 1) }
+func (h *Horizon) getAcceptedTime(now int64) int64 {
+	acceptedTime := max(h.Floor, now, 1)
+	if forgotten := h.findForgottenRange(acceptedTime); forgotten != nil && isWithinRetainedLead(forgotten.End, now) {
+		return forgotten.End
+	}
+	return acceptedTime
+}
 
-// hasLapsed reports whether an id of issueTime is accepted even in a forgotten range.
-func (h *Horizon) hasLapsed(issueTime, now int64) bool {
-	return issueTime-h.getAcceptedTime(now) <= correctClockLead.Microseconds()
+func isWithinRetainedLead(issueTime, now int64) bool {
+	return issueTime-now <= maxRetainedLead.Microseconds()
+}
+
+// hasLapsed reports whether an id of issueTime is accepted although it is in forgotten, because no client could write otherwise.
+func (h *Horizon) hasLapsed(forgotten *pb.IssueTimeRange, issueTime, now int64) bool {
+	return !isWithinRetainedLead(forgotten.End, now) && issueTime-h.getAcceptedTime(now) <= correctClockLead.Microseconds()
 }
 
 // checkIssueTime returns a StaleRequestError if an id of issueTime may be forgotten, or could not be retained.
 func (h *Horizon) checkIssueTime(issueTime, now int64) error {
 	switch forgotten := h.findForgottenRange(issueTime); {
 	case issueTime < max(h.Floor, 1) || forgotten.GetEnd() > maxIssueTime:
-	case forgotten != nil && !h.hasLapsed(issueTime, now):
+	case forgotten != nil && !h.hasLapsed(forgotten, issueTime, now):
 	default:
 		return h.checkLead(issueTime, now, maxRetainedLead)
 	}
@@ -84,7 +96,8 @@ func (h *Horizon) checkLead(issueTime, now int64, maxLead time.Duration) error {
 // now. It omits none if now is zero, because any range may have lapsed.
 func (h *Horizon) SkipForgotten(now int64, visit func(Entry)) func(Entry) {
 	return func(entry Entry) {
-		if issueTime := entry.group.issueTime; h.findForgottenRange(issueTime) == nil || now == 0 || h.hasLapsed(issueTime, now) {
+		issueTime := entry.group.issueTime
+		if forgotten := h.findForgottenRange(issueTime); forgotten == nil || now == 0 || h.hasLapsed(forgotten, issueTime, now) {
 			visit(entry)
 		}
 	}
@@ -96,7 +109,7 @@ func (h *Horizon) forgetRange(start, end, now int64, window time.Duration) bool 
 	switch {
 	case end <= now-window.Microseconds():
 		h.Floor = max(h.Floor, end)
-	case start-now > maxRetainedLead.Microseconds():
+	case start-now > maxStepLead.Microseconds(), window == MinWindow && !isWithinRetainedLead(start, now):
 		h.Forgotten = UniteIssueTimeRanges(h.Forgotten, []*pb.IssueTimeRange{{Start: start, End: end}})
 	default:
 		return false
@@ -110,15 +123,17 @@ func (h *Horizon) RaiseFloor(issueTime int64) {
 	h.Unused = nil
 }
 
-// FollowTime drops a forgotten range that has lapsed, and lowers a floor that
-// release 0.2.0 or a step of cluster time has left in the future.
+// FollowTime lowers a floor that release 0.2.0 or a step of cluster time has left in
+// the future, and raises the floor over each forgotten range that has left the window.
 func (h *Horizon) FollowTime(now int64) {
-	if lead := maxRetainedLead.Microseconds(); now != 0 && h.Floor-now > lead {
-		h.Forgotten = UniteIssueTimeRanges(h.Forgotten, []*pb.IssueTimeRange{{Start: (h.Floor - lead) >> bucketTimeBits << bucketTimeBits, End: h.Floor}})
+	if now != 0 && !isWithinRetainedLead(h.Floor, now) {
+		h.Forgotten = UniteIssueTimeRanges(h.Forgotten, h.listUsedTimes((h.Floor-maxRetainedLead.Microseconds())>>bucketTimeBits<<bucketTimeBits))
 		h.Floor = now >> bucketTimeBits << bucketTimeBits
 		h.Unused = nil
 	}
-	if len(h.Forgotten) > 0 && h.Forgotten[0].End <= now {
+	for len(h.Forgotten) > 0 && h.Forgotten[0].End <= now-Window.Microseconds() {
+		h.Floor = max(h.Floor, h.Forgotten[0].End)
+		h.removeUnusedTimes(h.Forgotten[0].End)
 		h.Forgotten = h.Forgotten[1:]
 	}
 }

@@ -25,6 +25,28 @@ func (t *Table) isUnusedTime(issueTime, now int64, window time.Duration) bool {
 		t.findUnusedRange(issueTime) >= 0 && t.findForgottenRange(issueTime) == nil
 }
 
+// listUsedTimes returns the issue times from start to the floor that are not unused.
+func (h *Horizon) listUsedTimes(start int64) (used []*pb.IssueTimeRange) {
+	for _, unused := range append(slices.Clip(h.Unused), &pb.IssueTimeRange{Start: h.Floor}) {
+		if start < unused.Start {
+			used = append(used, &pb.IssueTimeRange{Start: start, End: unused.Start})
+		}
+		start = max(start, unused.End)
+	}
+	return used
+}
+
+// removeUnusedTimes removes the unused times before end.
+func (h *Horizon) removeUnusedTimes(end int64) {
+	var remaining []*pb.IssueTimeRange
+	for _, unused := range h.Unused {
+		if start := max(unused.Start, roundUpToBucket(end)); start < unused.End {
+			remaining = append(remaining, &pb.IssueTimeRange{Start: start, End: unused.End})
+		}
+	}
+	h.Unused = remaining
+}
+
 // GetStorageFloor returns the issue time from which files must keep their ids.
 func (h *Horizon) GetStorageFloor() int64 {
 	if h.HasIDsBelowFloor && len(h.Unused) > 0 {

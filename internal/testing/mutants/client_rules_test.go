@@ -9,8 +9,18 @@ func init() {
 		},
 		{
 			"an accepted id in a forgotten range is stored",
-			"storage/dedup/horizon.go", "|| now == 0 || h.hasLapsed(issueTime, now)", "",
-			"storage/region", "CurrentRequestIDInAForgottenRange",
+			"storage/dedup/horizon.go", "|| now == 0 || h.hasLapsed(forgotten, issueTime, now)", "",
+			"storage/region", "CurrentRequestIDInALongForgottenRange",
+		},
+		{
+			"the floor rises over a forgotten range",
+			"storage/dedup/horizon.go", "h.Floor = max(h.Floor, h.Forgotten[0].End)", "",
+			"storage/region", "AcrossABackwardStep",
+		},
+		{
+			"a forgotten range refuses current ids",
+			"storage/dedup/horizon.go", "!isWithinRetainedLead(forgotten.End, now) && issueTime-h.getAcceptedTime(now) <=", "issueTime-now <=",
+			"storage/region", "AcrossABackwardStep",
 		},
 		{
 			"a request id is bound to its row",
