@@ -41,7 +41,7 @@ type Config struct {
 // TLSFiles names the PEM files that authenticate Raft connections.
 type TLSFiles struct {
 	CertificateFile, KeyFile, AuthorityFile string
-	// NodeHostname, unless empty, is a DNS name that only node certificates
+	// NodeHostname is a DNS name that only node certificates
 	// carry. Both ends then verify it instead of each other's address.
 	NodeHostname string
 }

@@ -120,9 +120,12 @@ func TestOldDiskLosesWritesWithoutTheGate(t *testing.T) {
 		config, err := node.buildEtcdConfig(log.directory)
 		require.NoError(t, err)
 		config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(node.disk.zapLogger)
+		listener, err := node.listenOnRaftPort(config)
+		require.NoError(t, err)
 		started, err := embed.StartEtcd(config)
 		require.NoError(t, err)
 		defer started.Close()
+		defer serveRaftPort(started, listener)()
 		defer started.Server.HardStop()
 		servers = append(servers, started.Server)
 	}

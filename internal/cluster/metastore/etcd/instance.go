@@ -1,11 +1,9 @@
 package etcd
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -41,6 +39,8 @@ type instance struct {
 	etcd      *embed.Etcd
 	server    *etcdserver.EtcdServer
 	directory string
+	// closeRaftPort ends serveRaftPort.
+	closeRaftPort func()
 	// leaderContext ends when the leader changes or the instance stops.
 	leaderContext atomic.Pointer[context.Context]
 	// backgroundSlots is a semaphore for background transactions.
@@ -85,12 +85,16 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 			_ = i.stopIfDamaged(i.applyVerifier.predictRevision(request))
 		}
 	}))
+	listener, err := m.listenOnRaftPort(config)
+	if err != nil {
+		return nil, err
+	}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
-		return nil, fmt.Errorf("start etcd in %s: %w", directory, err)
+		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), listener.Close())
 	}
 	i := &instance{
-		etcd: etcd, server: etcd.Server, directory: directory, backgroundSlots: make(chan struct{}, maxBackgroundTxnCount),
+		closeRaftPort: serveRaftPort(etcd, listener), etcd: etcd, server: etcd.Server, directory: directory, backgroundSlots: make(chan struct{}, maxBackgroundTxnCount),
 		disk: m.disk, scrubRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1),
 		applyVerifier: applyVerifier{server: etcd.Server},
 	}
@@ -114,24 +118,14 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 }
 
 func (m *Member) buildEtcdConfig(directory string) (*embed.Config, error) {
-	advertisedAddress := m.config.Coordinators[m.slot].RaftAddress
-	// etcd listens only on IP addresses.
-	listenAddress, err := net.ResolveTCPAddr("tcp", cmp.Or(m.config.RaftListenAddress, advertisedAddress))
+	advertisedURL, err := url.Parse(m.config.formatRaftURL(m.config.Coordinators[m.slot].RaftAddress))
 	if err != nil {
-		return nil, fmt.Errorf("raft listen address: %w", err)
+		return nil, fmt.Errorf("raft address: %w", err)
 	}
-	if listenAddress.IP == nil {
-		listenAddress.IP = net.IPv4zero
-	}
-	listenURL, err := url.Parse(m.config.formatRaftURL(listenAddress.String()))
-	if err != nil {
-		return nil, fmt.Errorf("raft listen address: %w", err)
-	}
-	advertisedURL := url.URL{Scheme: listenURL.Scheme, Host: advertisedAddress}
 	config := embed.NewConfig()
 	config.Name, config.Dir = m.config.Name, directory
-	config.ListenPeerUrls, config.AdvertisePeerUrls = []url.URL{*listenURL}, []url.URL{advertisedURL}
-	config.ListenClientUrls, config.AdvertiseClientUrls = nil, []url.URL{advertisedURL}
+	config.ListenPeerUrls, config.AdvertisePeerUrls = nil, []url.URL{*advertisedURL}
+	config.ListenClientUrls, config.AdvertiseClientUrls = nil, []url.URL{*advertisedURL}
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
 	config.TickMs, config.ElectionMs = uint(tickInterval.Milliseconds()), uint(electionTimeout.Milliseconds())
 	config.InitialElectionTickAdvance = false
@@ -144,10 +138,7 @@ func (m *Member) buildEtcdConfig(directory string) (*embed.Config, error) {
 	if files := m.config.TLS; files != nil {
 		config.PeerTLSInfo = etcdtransport.TLSInfo{
 			CertFile: files.CertificateFile, KeyFile: files.KeyFile, TrustedCAFile: files.AuthorityFile, ClientCertAuth: true,
-		}
-		if files.NodeHostname != "" {
-			config.PeerTLSInfo.ServerName, config.PeerTLSInfo.SkipClientSANVerify = files.NodeHostname, true
-			config.PeerTLSInfo.AllowedHostnames = []string{files.NodeHostname}
+			ServerName: files.NodeHostname, AllowedHostnames: []string{files.NodeHostname},
 		}
 	}
 	return config, nil
@@ -275,9 +266,6 @@ func (i *instance) stopServer() {
 	i.cancel()
 	i.server.HardStop()
 	i.workers.Wait()
-	for _, listener := range i.etcd.Peers {
-		listener.Close()
-	}
-	// What remains is a wait of up to a second for peers' unused connections.
+	i.closeRaftPort()
 	go i.etcd.Close()
 }
