@@ -1,14 +1,18 @@
 package server
 
 import (
+	"context"
 	"errors"
+	"time"
 	_ "time/tzdata" // A query may name a zone, and the host may have no zone database.
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+	"github.com/kobalt-grid/regiondb/internal/server/usage"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -53,9 +57,12 @@ func (r *reader) appendSelect(reply, payload []byte) ([]byte, error) {
 	if plan.IsReverse != request.Scan.Reverse || request.Scan.Target.TableID == clientrpc.SystemTableID {
 		return reply, rpc.Errorf(rpc.CodeInvalid, "a select has another direction than its scan, or reads the system table")
 	}
-	extended, err := r.appendReducedPage(reply, &request.Scan, aggregate.NewReducer(plan))
+	start := time.Now()
+	reducer := aggregate.NewReducer(plan)
+	r.from.account.Charge(int(time.Since(start) / usage.OperationDuration))
+	extended, err := r.appendReducedPage(reply, &request.Scan, reducer)
 	if errors.Is(err, errNeedsAllFiles) {
-		reducer := aggregate.NewReducer(plan)
+		reducer = aggregate.NewReducer(plan)
 		reducer.ReadsAllFiles = true
 		return r.appendReducedPage(reply, &request.Scan, reducer)
 	}
@@ -65,7 +72,7 @@ func (r *reader) appendSelect(reply, payload []byte) ([]byte, error) {
 var errNeedsAllFiles = errors.New("a file that the skip scan left out may delete the row that does not fit")
 
 func (r *reader) appendReducedPage(reply []byte, request *clientrpc.ScanRequest, reducer *aggregate.Reducer) ([]byte, error) {
-	r.reducer = reducer
+	r.reducer, reducer.Memory = reducer, &r.memory
 	defer func() { r.reducer = nil }()
 	return r.appendScanPage(reply, request, func(scanReply []byte) ([]byte, error) {
 		results, trailer, err := clientrpc.DecodeScanReply(scanReply)
@@ -83,6 +90,8 @@ func (r *reader) appendReducedPage(reply []byte, request *clientrpc.ScanRequest,
 		// A page with rows ends before one that does not fit, and the next page reports that.
 		if results, err = reducer.FinishPage(results); err == nil || reducer.ValidRowCount > 0 {
 			return clientrpc.AppendScanTrailer(results, trailer), nil
+		} else if errors.Is(err, admission.ErrExhausted) || errors.Is(err, context.Canceled) {
+			return results, err
 		} else if reducer.GetSuffixRange().Format != 0 {
 			return results, errNeedsAllFiles
 		}

@@ -73,21 +73,6 @@ func (s *Server) getConnection(call *rpc.Call) *clientConnection {
 	return connection
 }
 
-// limitRate refuses the calls of a client that is over its limit.
-func (s *Server) limitRate(handler rpc.Handler) rpc.Handler {
-	return func(call *rpc.Call) {
-		if call.GetTerms().IsDelayed {
-			s.saturation.recordWait(rpc.MinReportedDelay)
-		}
-		account := s.getConnection(call).account
-		if limit := account.GetExceededLimit(); limit > 0 {
-			call.ReplyError(rpc.Errorf(rpc.CodeOverloaded, "client %q is limited to %d operations a second on each server", account.Name, limit))
-		} else {
-			handler(call)
-		}
-	}
-}
-
 // logIfSlow follows the reply to a request.
 func (s *Server) logIfSlow(kind string, from *caller) {
 	now := time.Now()

@@ -26,7 +26,7 @@ func (s *Server) openClientPort(listener net.Listener) {
 	s.clientServer.SetStarting(true)
 	s.enableSpilling()
 	s.identifyPort(s.clientServer, s.config.Record.ClientAddress)
-	s.clientServer.RequireAuthorization(func(call *rpc.Call) error { return access.Authorize(call.GetIdentity(), pb.Right_RIGHT_NONE, nil) })
+	s.clientServer.RequireAuthorization(checkCertificate, s.authorizeCall)
 	clientrpc.Admin.Handle(s.clientServer, s.handleAdmin)
 	s.clientServer.Serve(listener)
 }
@@ -67,7 +67,7 @@ func (s *Server) serveClients() {
 	})
 	port := s.clientServer
 	handleRead := func(method rpc.Method, read readMethod) {
-		port.Handle(method, s.limitRate(func(call *rpc.Call) { s.serveRead(call, read) }))
+		port.Handle(method, func(call *rpc.Call) { s.serveRead(call, read) })
 	}
 	handleRead(rpc.MethodGet, (*reader).appendGet)
 	handleRead(rpc.MethodMultiGet, (*reader).appendMultiGet)
@@ -78,10 +78,10 @@ func (s *Server) serveClients() {
 	handleRead(rpc.MethodSampleKeys, (*reader).appendKeySamples)
 	handleRead(rpc.MethodReadChanges, (*reader).appendChangePages)
 	handleRead(rpc.MethodExplainGet, (*reader).appendExplainedGet)
-	port.Handle(rpc.MethodCompactScan, s.limitRate(s.handleCompactScan))
-	port.Handle(rpc.MethodMutate, s.limitRate(s.handleMutate))
-	port.Handle(rpc.MethodMutateBatch, s.limitRate(s.newBatchHandler()))
-	port.Handle(rpc.MethodDeleteRange, s.limitRate(s.handleDeleteRange))
+	port.Handle(rpc.MethodCompactScan, s.handleCompactScan)
+	port.Handle(rpc.MethodMutate, s.handleMutate)
+	port.Handle(rpc.MethodMutateBatch, s.newBatchHandler())
+	port.Handle(rpc.MethodDeleteRange, s.handleDeleteRange)
 	port.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
 	s.serveRowPins(port)
 	clientrpc.GetCounters.Handle(port, s.getCounters)
@@ -121,6 +121,7 @@ func (s *Server) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		}
 	}
 	if err := access.AuthorizeAdmin(rpc.GetIdentity(ctx), request, s.GetCatalog().GetTableByName(request.Table)); err != nil {
+		s.usage.OpenAccount(rpc.GetIdentity(ctx).Name).Charge(1)
 		return nil, err
 	}
 	s.setCaller(request, rpc.GetIdentity(ctx))

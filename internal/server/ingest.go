@@ -39,7 +39,7 @@ func (s *Server) serveIngestion(port *rpc.Server) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	s.addCleanup(endLifetime)
 	service := &ingestService{server: s, lifetime: lifetime}
-	port.Handle(rpc.MethodIngest, s.limitRate(func(call *rpc.Call) { enqueueStep(s, call, service.serveStep) }))
+	port.Handle(rpc.MethodIngest, func(call *rpc.Call) { enqueueStep(s, call, service.serveStep) })
 	s.serveTransfers(port)
 }
 

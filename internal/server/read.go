@@ -86,7 +86,7 @@ func (r *reader) appendGet(reply, payload []byte) (_ []byte, err error) {
 		return reply, err
 	}
 	if request.Target.TableID == clientrpc.SystemTableID {
-		if err := r.server.authorizeData(r.from.identity, clientrpc.SystemTableID, pb.Right_RIGHT_READ); err != nil {
+		if err := r.server.authorizeTarget(r.from.identity, &request.Target, pb.Right_RIGHT_READ); err != nil {
 			return reply, err
 		}
 		return r.server.catalog.GetSnapshot().AppendSystemGet(reply, request), nil

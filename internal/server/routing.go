@@ -8,8 +8,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/network/transport"
-	"github.com/kobalt-grid/regiondb/internal/protocol/access"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -62,20 +60,16 @@ func (o *ownedRegion) isServing(from *caller) bool {
 func (s *Server) admitRequest(
 	from *caller, target *clientrpc.Target, right pb.Right, admit func(*ownedRegion) bool,
 ) (*ownedRegion, error) {
-	if err := clientrpc.CheckClusterID(target.ClusterID, s.clusterID); err != nil {
-		return nil, err
-	}
 	for {
-		if owned := s.findRegion(target); owned != nil {
-			if err := s.authorizeData(from.identity, target.TableID, right); err != nil {
-				return nil, err
+		// A batch can name further tables, and a right can end during a wait.
+		if err := s.authorizeTarget(from.identity, target, right); err != nil {
+			return nil, err
+		}
+		if owned := s.findRegion(target); owned != nil && admit(owned) {
+			if from.route = owned.route; from.mayBlock() && from.workTime.IsZero() {
+				from.workTime = time.Now()
 			}
-			if admit(owned) {
-				if from.route = owned.route; from.mayBlock() && from.workTime.IsZero() {
-					from.workTime = time.Now()
-				}
-				return owned, nil
-			}
+			return owned, nil
 		}
 		if err := s.awaitRegion(from, target); err != nil {
 			return nil, err
@@ -91,21 +85,6 @@ func (s *Server) findRegion(target *clientrpc.Target) *ownedRegion {
 	return s.current.Load().index.Load().findRegion(target)
 }
 
-// authorizeData refuses for good only if the server cannot have missed a grant. A grant
-// waits for the incarnations that were registered before it, until their leases expire.
-func (s *Server) authorizeData(identity transport.Identity, tableID uint64, right pb.Right) error {
-	if access.Authorize(identity, right, s.catalog.GetSnapshot().GetTable(tableID)) == nil {
-		return nil
-	}
-	current := s.current.Load()
-	hasLease := current.lease.IsValid()
-	snapshot := s.catalog.GetSnapshot()
-	if !hasLease || snapshot.GetServer(s.serverID).GetIncarnation() != current.id {
-		return errLeaseLapsed
-	}
-	return access.Authorize(identity, right, snapshot.GetTable(tableID))
-}
-
 // awaitRegion returns nil when the state has changed and the request should be
 // tried again, and a redirect when the region is elsewhere.
 func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
@@ -114,10 +93,6 @@ func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	opened := s.changed.getOpening(route.GetRegionId()).WatchNext()
 	owned := s.findRegion(target)
 	if owned == nil && snapshot.GetVersion() >= max(1, target.RouteVersion) && route.GetServerId() != s.serverID {
-		if err := s.authorizeData(from.identity, target.TableID, pb.Right_RIGHT_READ); err != nil &&
-			snapshot.GetTable(target.TableID) != nil {
-			return err
-		}
 		s.metrics.redirects.Inc()
 		isFirst := !from.isRedirected
 		from.isRedirected = true

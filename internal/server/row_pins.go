@@ -42,8 +42,8 @@ type rowPin struct {
 // serveRowPins registers the methods of pins. Its cleanup must run after that of port.
 func (s *Server) serveRowPins(port *rpc.Server) {
 	pins := &rowPins{pins: map[clientrpc.PinID]*rowPin{}}
-	port.Handle(rpc.MethodPinRow, s.limitRate(func(call *rpc.Call) { s.serveRead(call, pins.appendNewPin) }))
-	port.Handle(rpc.MethodGetPinned, s.limitRate(func(call *rpc.Call) { s.serveRead(call, pins.appendPinnedGet) }))
+	port.Handle(rpc.MethodPinRow, func(call *rpc.Call) { s.serveRead(call, pins.appendNewPin) })
+	port.Handle(rpc.MethodGetPinned, func(call *rpc.Call) { s.serveRead(call, pins.appendPinnedGet) })
 	port.Handle(rpc.MethodUnpinRow, func(call *rpc.Call) {
 		id, _, err := clientrpc.CutPinID(call.Payload)
 		if err != nil {

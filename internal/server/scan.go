@@ -31,7 +31,7 @@ func keepScanReply(scanReply []byte) ([]byte, error) { return scanReply, nil }
 // the result. finishReply runs within the page's slot of the scan limiter.
 func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, finishReply func([]byte) ([]byte, error)) (_ []byte, err error) {
 	if request.Target.TableID == clientrpc.SystemTableID {
-		if err := r.server.authorizeData(r.from.identity, clientrpc.SystemTableID, pb.Right_RIGHT_READ); err != nil {
+		if err := r.server.authorizeTarget(r.from.identity, &request.Target, pb.Right_RIGHT_READ); err != nil {
 			return reply, err
 		}
 		return finishReply(r.server.catalog.GetSnapshot().AppendSystemScan(reply, request))

@@ -13,7 +13,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/access"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -72,9 +71,6 @@ func (s *transferService) serveTransfer(from caller, payload []byte, responder r
 }
 
 func (s *transferService) runTransfer(from caller, payload []byte, t *transfer) (*pb.TransferReply, error) {
-	if err := access.Authorize(from.identity, pb.Right_RIGHT_ADMIN, nil); err != nil {
-		return nil, err
-	}
 	runningCount := s.runningCount.Add(1)
 	defer s.runningCount.Add(-1)
 	if runningCount > maxTransferCount {
@@ -94,10 +90,6 @@ func (s *transferService) runTransfer(from caller, payload []byte, t *transfer) 
 }
 
 func (s *transferService) serveStep(from caller, payload []byte, next *step[[]byte]) {
-	if err := access.Authorize(from.identity, pb.Right_RIGHT_ADMIN, nil); err != nil {
-		next.responder.ReplyError(err)
-		return
-	}
 	if len(payload) < transferIDBytes {
 		next.responder.ReplyError(rpc.Errorf(rpc.CodeInvalid, "transfer step has %d bytes, expected at least %d", len(payload), transferIDBytes))
 		return

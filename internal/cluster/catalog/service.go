@@ -94,7 +94,11 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 	if err := cmp.Or(s.checkCertificate(ctx), clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID)); err != nil {
 		return nil, err
 	}
-	snapshot, err := s.config.Replica.WaitForVersion(ctx, max(request.MinVersion, 1))
+	minVersion := request.MinVersion
+	if s.checkReadRight(ctx, s.config.Replica.GetSnapshot().GetTableByName(request.Table)) != nil {
+		minVersion = 0 // The caller must not choose a wait. It gets the current snapshot below.
+	}
+	snapshot, err := s.config.Replica.WaitForVersion(ctx, max(minVersion, 1))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "%w", err)
 	}

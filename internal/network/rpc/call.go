@@ -40,6 +40,9 @@ type Call struct {
 // GetIdentity returns the caller.
 func (c *Call) GetIdentity() transport.Identity { return c.conn.identity }
 
+// GetMethod returns the method that was called.
+func (c *Call) GetMethod() Method { return c.method }
+
 // GetHost returns the caller's address without its port.
 func (c *Call) GetHost() string {
 	host, _, _ := net.SplitHostPort(c.conn.writer.conn.RemoteAddr().String())

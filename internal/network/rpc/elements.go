@@ -3,6 +3,8 @@ package rpc
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
 const (
@@ -14,18 +16,18 @@ const (
 	elementBytes = 128
 )
 
-// RequireAuthorization makes every Procedure of a client port call authorize, and
-// reserve the memory of the decoded request, before it decodes. It must precede Serve.
-func (s *Server) RequireAuthorization(authorize func(*Call) error) { s.authorize = authorize }
+// RequireAuthorization makes the port a client port. checkIdentity then precedes the reservation
+// for a large frame, and authorize every handler. A Procedure also reserves the memory of
+// its decoded request. It must precede Serve.
+func (s *Server) RequireAuthorization(checkIdentity func(transport.Identity) error, authorize func(*Call) error) {
+	s.checkIdentity, s.authorize = checkIdentity, authorize
+}
 
 // admitMessage holds its reservation until the answer.
 func (c *Call) admitMessage(message protoreflect.MessageDescriptor) error {
-	authorize, memory := c.conn.server.authorize, &c.conn.memory
-	if authorize == nil {
+	memory := &c.conn.memory
+	if c.conn.server.authorize == nil {
 		return nil
-	}
-	if err := authorize(c); err != nil {
-		return err
 	}
 	elementCount := CountElements(c.Payload, message)
 	if elementCount > MaxElementCount {

@@ -25,7 +25,7 @@ func checkAdmissionOfMessages(t *testing.T) {
 	server := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(64<<20))
 	defer server.Close()
 	var isDenied atomic.Bool
-	server.RequireAuthorization(func(*Call) error {
+	server.RequireAuthorization(nil, func(*Call) error {
 		if isDenied.Load() {
 			return Errorf(CodePermissionDenied, "denied")
 		}

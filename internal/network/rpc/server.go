@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
 const (
@@ -37,9 +38,11 @@ type Server struct {
 	versionSource   VersionSource
 	flusher         replyFlusher
 	getNode         func() Node
-	spillSpace      *spillSpace       // set by EnableSpilling
-	scheduler       *fairScheduler    // nil unless the server is fair
-	authorize       func(*Call) error // set by RequireAuthorization
+	spillSpace      *spillSpace    // set by EnableSpilling
+	scheduler       *fairScheduler // nil unless the server is fair
+	// RequireAuthorization sets checkIdentity and authorize.
+	checkIdentity func(transport.Identity) error
+	authorize     func(*Call) error
 
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -154,7 +154,14 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	case c.detachedCount.Load() >= maxDetachedCalls:
 		call.ReplyError(Errorf(CodeOverloaded, "connection has %d unanswered calls", maxDetachedCalls))
 	default:
-		(*handler)(call)
+		if c.server.authorize != nil {
+			err = c.server.authorize(call)
+		}
+		if err != nil {
+			call.ReplyError(err)
+		} else {
+			(*handler)(call)
+		}
 	}
 	call.Payload, c.admissionMilliseconds = nil, 0
 	c.memory.Release()
@@ -183,6 +190,11 @@ func (c *serverConn) admitFrameWithin(h header, timeout time.Duration) bool {
 }
 
 func (c *serverConn) reserveFrame(method Method, payloadBytes int, timeout time.Duration) error {
+	if check := c.server.checkIdentity; check != nil {
+		if err := check(c.identity); err != nil {
+			return err
+		}
+	}
 	if err := c.memory.CheckSize("the request", payloadBytes); err != nil {
 		return Errorf(CodeInvalid, "%w", err)
 	}

@@ -30,6 +30,9 @@ func Authorize(identity transport.Identity, right pb.Right, table *pb.Table) err
 			return rpc.Errorf(rpc.CodePermissionDenied, "client %q: this operation needs an admin certificate", identity.Name)
 		}
 		rightName := strings.ToLower(strings.TrimPrefix(right.String(), "RIGHT_"))
+		if table.Grants[identity.Name] < pb.Right_RIGHT_READ { // A request can name a table by its id.
+			return rpc.Errorf(rpc.CodePermissionDenied, "client %q lacks the %s right on the table", identity.Name, rightName)
+		}
 		return rpc.Errorf(rpc.CodePermissionDenied, "client %q lacks the %s right on table %q", identity.Name, rightName, table.Name)
 	default:
 		return rpc.Errorf(rpc.CodePermissionDenied, "this operation needs a client, admin or node certificate")

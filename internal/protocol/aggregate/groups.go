@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
@@ -58,6 +57,13 @@ func (r *Reducer) findGroup() int32 {
 	if r.evaluateGroupKeys(); r.lastGroup >= 0 && slices.Equal(r.rowKeys, r.getGroupKeys(r.lastGroup)) {
 		return r.lastGroup
 	}
+	textBytes := 0
+	for _, value := range r.rowKeys {
+		textBytes += len(value.GetText())
+	}
+	if !r.reserveResultBytes(textBytes) {
+		clear(r.rowKeys) // FinishPage fails, so any group serves.
+	}
 	if r.Query == nil { // The rows of a Query's group are adjacent.
 		r.identity = r.identity[:0]
 		for _, value := range r.rowKeys {
@@ -83,9 +89,12 @@ func (r *Reducer) findGroup() int32 {
 // FinishPage appends the groups, and may be called once. Its error names the first row that does not fit, before which the page ends.
 func (r *Reducer) FinishPage(buffer []byte) ([]byte, error) {
 	defer r.releaseGroups()
-	if r.reduceGatheredRows(); r.resultBytes > row.MaxRowBytes+2*maxResultBytes {
+	if r.reduceGatheredRows(); r.groupCount > 0 {
+		r.reserveResultBytes(0)
+	}
+	if r.memoryErr != nil {
 		r.ValidRowCount = 0
-		return buffer, errResultTooLarge
+		return buffer, r.memoryErr
 	}
 	for _, a := range r.accumulators {
 		a.flushWindow()

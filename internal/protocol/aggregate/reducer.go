@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
@@ -32,6 +33,8 @@ type Reducer struct {
 	// ReadsAllFiles turns GetSuffixRange off. Only then is a key that does not fit known to exist,
 	// since a file that is left out may delete it.
 	ReadsAllFiles bool
+	// Memory, unless nil, is charged for large results.
+	Memory *admission.Reservation
 
 	columns []schema.Column
 	// variable is the column of the digits that end a key, or -1. queryColumn is the first that a Query adds.
@@ -72,6 +75,8 @@ type Reducer struct {
 	isFull    bool
 	resumeKey []byte
 	err       error
+	// memoryErr fails the whole page.
+	memoryErr error
 }
 
 // NewReducer returns the reducer of a valid plan.
@@ -397,15 +402,15 @@ func (r *Reducer) reduceValues() {
 	r.ValidRowCount += convertFlag(r.err == nil)
 }
 
-var errResultTooLarge = fmt.Errorf("a result has over %d bytes; select fewer columns", row.MaxRowBytes)
-
 func (r *Reducer) appendRow() {
 	byteCount, start := 0, len(r.output)
 	for _, column := range r.Columns {
 		byteCount += len(r.values[column].GetText())
 	}
-	if byteCount > row.MaxRowBytes {
-		r.rejectRow(fmt.Errorf("row %q: %w", r.getKey(), errResultTooLarge))
+	if err := r.checkResultSize(byteCount); err != nil {
+		r.rejectRow(fmt.Errorf("row %q: %w", r.getKey(), err))
+	}
+	if r.err != nil || !r.reserveResultBytes(byteCount) {
 		return
 	}
 	r.output = appendNumbers(r.output, len(r.Columns))

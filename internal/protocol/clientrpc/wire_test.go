@@ -123,6 +123,9 @@ func FuzzDecode(f *testing.F) {
 				require.NoError(t, testCase.newRequest().Decode(decoded.Append(nil)))
 			}
 		}
+		for method := rpc.MethodGet; method <= rpc.MethodReadChanges; method++ {
+			_, _ = DecodeTarget(method, payload)
+		}
 		_, _, _ = DecodeScanReply(payload)
 		_, _, _ = DecodeExplanation(payload)
 		_, _ = DecodeBatch(nil, payload)

@@ -117,7 +117,7 @@ func (s *Schema) AppendPart(key []byte, index int, value Value) (_ []byte, fits 
 
 // NewKeyError describes a key that DecodeKey has refused.
 func (s *Schema) NewKeyError(key []byte) error {
-	return fmt.Errorf("row %q does not fit the schema's key %s; delete the row, or set the schema with --skip-other-keys", key, s.Definition.Key)
+	return fmt.Errorf("row %q does not fit the schema's key %q; delete the row, or set the schema with --skip-other-keys", key, s.Definition.Key)
 }
 
 // CutPrefix returns the first partCount parts of key with their separators. It does not check their values.

@@ -22,6 +22,8 @@ const (
 	// MaxDefinitionBytes bounds the value of Attribute.
 	MaxDefinitionBytes = 32 << 10
 	maxCachedCount     = 256
+	// maxCachedBytes bounds the cached encodings. A parsed schema has about ten times as many bytes.
+	maxCachedBytes = 16 * MaxDefinitionBytes
 )
 
 // ErrChanged refuses a query whose schema is not the table's current one. Clients get its text in a row.ErrInvalid.
@@ -92,7 +94,8 @@ func (s *Schema) GetEncoding() string { return s.encoding }
 // decoded saves each request of a query from parsing its schema.
 var decoded struct {
 	sync.Mutex
-	schemas map[string]*Schema
+	schemas      map[string]*Schema
+	encodedBytes int
 }
 
 // Decode returns the schema of a value of Attribute, or nil if that is empty. A repeated call costs one map lookup.
@@ -116,8 +119,8 @@ func Decode(encoding []byte) (*Schema, error) {
 	}
 	decoded.Lock()
 	defer decoded.Unlock()
-	if len(decoded.schemas)%maxCachedCount == 0 {
-		decoded.schemas = map[string]*Schema{}
+	if decoded.encodedBytes += len(encoding); len(decoded.schemas)%maxCachedCount == 0 || decoded.encodedBytes > maxCachedBytes {
+		decoded.schemas, decoded.encodedBytes = map[string]*Schema{}, len(encoding)
 	}
 	decoded.schemas[string(encoding)] = parsed
 	return parsed, nil

@@ -2,6 +2,16 @@ package mutants_test
 
 var mutants = []mutant{
 	{
+		"a client is authorized before the handler of its call",
+		"server/authorization.go", "if isClient { if err", "if false { if err",
+		"server", "AuthorizesBeforeItDecodes",
+	},
+	{
+		"a Raft stream fails without acknowledgments",
+		"cluster/metastore/etcd/raft_port.go", "transport.TCP{}.Listen(", "func(_ transport.TCP, address string) (net.Listener, error) { return net.Listen(\"tcp\", address) }(transport.TCP{}, ",
+		"cluster/metastore/etcd", "RaftConnectionsFallSilent",
+	},
+	{
 		"a grant waits for every server",
 		"coordinator/admin_tables.go", "return a.waitForCatalogReplicas(ctx)", "return nil",
 		"testing/simulation", "GrantUnderFaults",
