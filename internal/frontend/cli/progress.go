@@ -38,8 +38,9 @@ type progressDisplay struct {
 // while it is unknown.
 func startProgressDisplay(output io.Writer, action string, count, total *atomic.Int64, options ...progressbar.Option) *progressDisplay {
 	display := &progressDisplay{output: output, startTime: time.Now(), done: make(chan struct{})}
+	barOutput := getUnescapedOutput(output)
 	display.bar = progressbar.NewOptions64(-1, append([]progressbar.Option{
-		progressbar.OptionSetWriter(output), progressbar.OptionSetVisibility(isTerminal(output)), progressbar.OptionSetDescription(action),
+		progressbar.OptionSetWriter(barOutput), progressbar.OptionSetVisibility(isTerminal(barOutput)), progressbar.OptionSetDescription(action),
 		progressbar.OptionShowCount(), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionFullWidth(),
 	}, options...)...)
 	display.bar.StartWithoutRender()

@@ -34,7 +34,7 @@ func Run() int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "regiondb:", err)
+	fmt.Fprintln(messageWriter{os.Stderr}, "regiondb:", err)
 	if errors.Is(err, metastore.ErrSuperseded) {
 		return supersededExitStatus
 	}
@@ -46,6 +46,7 @@ func executeArguments(ctx context.Context, root *cobra.Command, arguments []stri
 		return err
 	}
 	root.SetArgs(arguments)
+	root.SetErr(messageWriter{root.ErrOrStderr()})
 	return root.ExecuteContext(ctx)
 }
 

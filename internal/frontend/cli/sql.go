@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -128,10 +129,14 @@ func (p *resultPrinter) printAligned(fields [][]byte) error {
 	return p.table.Flush()
 }
 
-// printCSV follows PostgreSQL's COPY. Package csv cannot write an empty text in quotes.
+// printCSV follows PostgreSQL's COPY, and escapes text as an export does. Package csv cannot write an empty text in quotes.
 func (p *resultPrinter) printCSV(fields [][]byte) error {
 	for index, field := range fields {
-		if text := string(field); field != nil && (text == "" || strings.ContainsAny(text, ",\"\r\n")) {
+		category := p.columns[index].Type.Category
+		if isText := p.rowCount == 0 || category == value.StringCategory || category == value.ArrayCategory; isText && len(field) > 0 {
+			fields[index] = []byte(bulk.EscapeField(string(field)))
+		}
+		if text := string(fields[index]); field != nil && (text == "" || strings.ContainsAny(text, ",\"\r\n")) {
 			fields[index] = []byte(`"` + strings.ReplaceAll(text, `"`, `""`) + `"`)
 		}
 	}

@@ -31,6 +31,7 @@ func TestSQLCommand(t *testing.T) {
 		{query, "--json", `{"id":1,"kwh":0.10,"note":"a,\"b","later":false}` + "\n" + `{"id":2,"kwh":12345678901234567890.5,"note":"","later":true}` + "\n" +
 			`{"id":3,"kwh":null,"note":null,"later":true}` + "\n"},
 		{"SELECT 'NaN'::float8 AS x", "--json", `{"x":"NaN"}` + "\n"},
+		{`SELECT '=1+1' AS "@a", E'\x1b[2J' AS b, -1 AS c`, "--csv", `'@a,b,c` + "\n" + `'=1+1,"'""\x1b[2J""",-1` + "\n"},
 		{"SELECT id FROM usage WHERE id = 4", "--csv", "id\n"},
 	} {
 		output, err := executeCommand(t, append([]string{"sql"}, testCase[:len(testCase)-1]...)...)
