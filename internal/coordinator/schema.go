@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	typedschema "github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // This file validates and edits table definitions. It performs no I/O.
@@ -144,7 +145,9 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 // alterFollower runs inside the update, so an earlier holder of the token changes nothing.
 func alterFollower(table *pb.Table, alter *pb.AlterTable) error {
 	newToken := alter.GetNewWriterToken()
-	if len(alter.SetFamilies)+len(alter.DropFamilies) > 0 || alter.WriterToken != 0 || newToken != 0 || alter.MinSourceClock != 0 {
+	_, setsTypedSchema := alter.SetAttributes[typedschema.Attribute]
+	changesDefinition := len(alter.SetFamilies)+len(alter.DropFamilies) > 0 || setsTypedSchema || alter.ErasureDeadlineMicroseconds != nil
+	if changesDefinition || alter.WriterToken != 0 || newToken != 0 || alter.MinSourceClock != 0 {
 		if err := protection.CheckWriter(table, alter.WriterToken); err != nil {
 			return err
 		}

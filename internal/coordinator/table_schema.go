@@ -24,10 +24,11 @@ func (a *admin) checkTableSchema(attributes map[string][]byte) error {
 }
 
 // checkSchemaFamilies refuses an alteration after which a column of the typed schema has no family, and would read as
-// NULL. It accepts that from the writer of a copy, whose source has decided it, and which copies the schema later.
+// NULL. It accepts the replay of what a source has decided, on a copy or on the temporary table of a restore,
+// which get the schema of another instant.
 func checkSchemaFamilies(table *pb.Table, alter *pb.AlterTable) error {
 	parsed, _ := schema.Decode(table.Attributes[schema.Attribute])
-	if parsed == nil || alter.WriterToken != 0 || len(alter.DropFamilies)+len(alter.SetAttributes[schema.Attribute]) == 0 {
+	if parsed == nil || alter.WriterToken != 0 || table.IsTemporary || len(alter.DropFamilies)+len(alter.SetAttributes[schema.Attribute]) == 0 {
 		return nil
 	}
 	for _, column := range parsed.Columns {

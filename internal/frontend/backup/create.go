@@ -58,17 +58,6 @@ func Create(ctx context.Context, cluster *client.Client, tableName string, store
 	return created, err
 }
 
-// checkDestination accepts a store that is empty or has had a backup of the current format.
-func checkDestination(ctx context.Context, store objectstore.Store) error {
-	objects, err := listObjects(ctx, store, "")
-	if len(objects) == 0 || slices.ContainsFunc(objects, func(object objectstore.Object) bool {
-		return slices.Contains(locationDirectories, object.Name+"/")
-	}) {
-		return err
-	}
-	return fmt.Errorf("%v contains %q; a backup needs a new or empty directory, or one with backups of release 0.3.0 or later", store, objects[0].Name)
-}
-
 // assignBackupTime dates manifest by its cursor if cluster time has stepped back before one of
 // earlierBackups. Change time never decreases, and a backup covers no instant before its cursor.
 func assignBackupTime(earlierBackups []storedManifest, manifest *pb.BackupManifest) error {
@@ -146,19 +135,24 @@ func (s *session) writeBackup(ctx context.Context, manifest *pb.BackupManifest) 
 	if err := writeManifest(ctx, s.store, completeDirectory, manifest); err != nil {
 		return created, err
 	}
+	if manifests, err := listManifests(ctx, s.store, completeDirectory); err != nil {
+		return created, err
+	} else if !slices.ContainsFunc(manifests, func(stored storedManifest) bool { return stored.id == created.ID }) {
+		return created, fmt.Errorf("%v has acknowledged %s, but does not list it; run the same command again", s.store, completeDirectory+created.ID)
+	}
 	stored, err := readInventory(ctx, s.store, "")
 	if err != nil {
 		return created, err
 	}
 	if lost := stored.selectFilesBelow(copyArchived, listFiles(manifest)); len(lost) > 0 {
-		err := fmt.Errorf("a prune has taken %d files of the backup, such as %s; run the same command again", len(lost), lost[0].ObjectName)
+		err := fmt.Errorf("a prune has taken %d files of the backup, such as %s, or another backup could not read them; run the same command again", len(lost), lost[0].ObjectName)
 		return created, errors.Join(err, deleteObject(ctx, s.store, completeDirectory+created.ID))
 	}
 	return created, deleteObject(ctx, s.store, runningDirectory+created.ID)
 }
 
 // copyMissingFiles keeps a claim on the files of manifest, and adds those that it copies to created.
-// It deletes a damaged copy only after its replacement is stored.
+// It leaves the damaged copies to a prune, which verifies their replacements first.
 func (s *session) copyMissingFiles(ctx context.Context, manifest *pb.BackupManifest, created *Created) error {
 	if err := writeManifest(ctx, s.store, runningDirectory, manifest); err != nil {
 		return err
@@ -170,7 +164,7 @@ func (s *session) copyMissingFiles(ctx context.Context, manifest *pb.BackupManif
 			return err
 		}
 		if len(files) == 0 {
-			return visitConcurrently(ctx, deletionConcurrency, s.listDamagedCopies(), func(ctx context.Context, name string) error { return deleteObject(ctx, s.store, name) })
+			return s.condemnDamagedCopies(ctx)
 		} else if roundCount == maxCopyRoundCount {
 			return fmt.Errorf("%v has no usable copy of %s after %d uploads: a prune or a lifecycle rule takes it", s.store, files[0].ObjectName, roundCount)
 		}

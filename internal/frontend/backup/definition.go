@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
@@ -23,6 +24,8 @@ import (
 type tableDefinition struct {
 	Grants     map[string]client.Right `json:"grants"`
 	Attributes map[string][]byte       `json:"attributes"`
+	// ErasureDeadline is nil if a release up to 0.6.0 wrote the segment, and zero for the default.
+	ErasureDeadline *time.Duration `json:"erasure_deadline_nanoseconds,omitempty"`
 	// Watermark is that of the cursor when the definition was read. Later segments repeat it while no read succeeds.
 	Watermark           int64      `json:"watermark"`
 	LastGrantChange     lastChange `json:"last_grant_change,omitzero"`
@@ -39,6 +42,7 @@ type lastChange struct {
 
 func newDefinition(table *pb.Table, watermark int64) *tableDefinition {
 	definition := &tableDefinition{Grants: decodeGrants(table), Attributes: table.Attributes, Watermark: watermark, HasLastChanges: true}
+	definition.ErasureDeadline = new(time.Duration(table.Schema.GetErasureDeadlineMicroseconds()) * time.Microsecond)
 	definition.LastGrantChange = lastChange{table.LastGrantChange.GetSequence(), table.LastGrantChange.GetUnixMicroseconds()}
 	definition.LastAttributeChange = lastChange{table.GetLastAttributeChange().GetSequence(), table.GetLastAttributeChange().GetUnixMicroseconds()}
 	return definition
@@ -118,7 +122,7 @@ func getLastGrantChange(read *tableDefinition) lastChange     { return read.Last
 func getLastAttributeChange(read *tableDefinition) lastChange { return read.LastAttributeChange }
 
 // selectExactDefinition gives r.definition the grants and attributes of the instant. If they are unknown,
-// it has no grants, and the attributes of the backup.
+// it has no grants, and the attributes of the backup. It keeps the newest erasure deadline.
 func (r *replay) selectExactDefinition(ctx context.Context, covered coverage) error {
 	base := newDefinition(covered.manifest.Table, covered.cursor.GetWatermark())
 	definitions, err := r.readDefinitions(ctx, covered, base)
@@ -127,7 +131,7 @@ func (r *replay) selectExactDefinition(ctx context.Context, covered coverage) er
 	// A command that stores last changes runs at no version below 3.
 	altered := selectDefinition(definitions, r.instant, getLastAttributeChange, baseVersion >= clusterversion.V3 || !slices.Contains(definitions, base))
 	r.hasUnknownGrants, r.hasUnknownAttributes = granted == nil, altered == nil
-	r.definition = &tableDefinition{Attributes: cmp.Or(altered, base).Attributes}
+	r.definition = &tableDefinition{Attributes: cmp.Or(altered, base).Attributes, ErasureDeadline: r.definition.ErasureDeadline}
 	if granted != nil {
 		r.definition.Grants = granted.Grants
 	}

@@ -4,6 +4,7 @@
 //
 // Invariants:
 //   - A backup's manifest is written after all its files, and deleted before them.
+//   - Only a prune deletes a copy of a file, and only objects with the names of this package.
 //   - The name of a file's copy is written once, so a late deletion cannot remove a new copy.
 //   - A backup writes its manifest before it reads the deletion lists, and a prune writes its
 //     list before it reads the manifests. So either the prune keeps a file, or the backup

@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -115,7 +116,9 @@ func describeFollowedTable(ctx context.Context, cluster *client.Client, tableNam
 // selectStart continues the newest backup from its last segment. Only a later backup excuses a gap.
 func (f *follower) selectStart(ctx context.Context, tableID uint64) (*pb.BackupManifest, error) {
 	base, err := f.findNewestBackup(ctx, tableID)
-	if err != nil {
+	if rpc.GetCode(err) == rpc.CodeCorrupt {
+		f.Monitor.Logger.Error("the manifest of the newest backup is damaged; taking another", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if base != nil {

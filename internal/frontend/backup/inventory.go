@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -13,8 +15,18 @@ import (
 )
 
 // deletionListPrefix begins the name of the object in which a prune lists the copies that
-// it may delete, one name to a line.
+// it may delete, or a backup those that it has replaced, one name to a line.
 const deletionListPrefix = runningDirectory + "prune-"
+
+func drawDeletionListName() string { return fmt.Sprintf("%s%016x", deletionListPrefix, rand.Uint64()) }
+
+func writeDeletionList(ctx context.Context, store objectstore.Store, listName string, copyNames []string) error {
+	var list strings.Builder
+	for _, name := range copyNames {
+		list.WriteString(name + "\n")
+	}
+	return writeBytes(ctx, store, listName, []byte(list.String()))
+}
 
 // copyState is ordered from the worst to the best.
 type copyState int

@@ -48,7 +48,7 @@ type Info struct {
 	ID    string    `json:"id"`
 	Table string    `json:"table"`
 	Time  time.Time `json:"time,omitzero"`
-	// State is "complete", "incomplete", or "damaged: ", "archived: " or "unreadable: " and the cause.
+	// State is "complete", "incomplete", or "damaged: ", "condemned: ", "archived: " or "unreadable: " and the cause.
 	State       string `json:"state"`
 	RegionCount int    `json:"region_count"`
 	FileCount   int    `json:"file_count"`
@@ -206,8 +206,10 @@ func listBackups(ctx context.Context, store objectstore.Store, includesSupersede
 				firstTime, lastTime, isCovered := readableTree.findCoverage(manifest).getTimes()
 				if directory == runningDirectory {
 					backups[len(backups)-1].State = StateIncomplete
-				} else if missing := copies.selectFilesBelow(copyArchived, listFiles(manifest)); len(missing) > 0 {
+				} else if missing := copies.selectFilesBelow(copyCondemned, listFiles(manifest)); len(missing) > 0 {
 					backups[len(backups)-1].State = fmt.Sprintf("damaged: %d of its files are missing or have another size", len(missing))
+				} else if condemned := copies.selectFilesBelow(copyArchived, listFiles(manifest)); len(condemned) > 0 {
+					backups[len(backups)-1].State = fmt.Sprintf("condemned: %d of its files %s", len(condemned), condemnedCause)
 				} else if archived := copies.selectFilesBelow(copyUsable, listFiles(manifest)); len(archived) > 0 {
 					backups[len(backups)-1].State = fmt.Sprintf("archived: %d of its files must be retrieved before a restore", len(archived))
 				} else if _, storedTime, _ := tree.findCoverage(manifest).getTimes(); storedTime > max(lastTime, manifest.UnixMicroseconds) {

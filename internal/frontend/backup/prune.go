@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -21,6 +20,8 @@ const (
 	claimTimeout        = 20 * time.Minute
 	deletionConcurrency = 16
 )
+
+const condemnedCause = "are marked for deletion by a prune that has not finished, or by a backup that could not read them; repeat that command"
 
 // Pruned is what a prune deletes.
 type Pruned struct {
@@ -45,7 +46,7 @@ func Prune(ctx context.Context, store objectstore.Store, keptCount int, isDryRun
 	} else if len(manifests) == 0 {
 		return Pruned{}, fmt.Errorf("%v has no complete backup of release 0.3.0 or later, so nothing was deleted; if you have removed its last backup, delete the whole location", store)
 	}
-	p := &pruner{store: store, listName: fmt.Sprintf("%s%016x", deletionListPrefix, rand.Uint64()), oldestKept: map[backupGroup]storedManifest{}, groups: map[string]backupGroup{}}
+	p := &pruner{store: store, listName: drawDeletionListName(), oldestKept: map[backupGroup]storedManifest{}, groups: map[string]backupGroup{}}
 	if err := p.selectBackups(ctx, manifests, keptCount); err != nil {
 		return Pruned{}, err
 	}
@@ -219,7 +220,9 @@ func (p *pruner) findGarbage(ctx context.Context) (found garbage, _ error) {
 		}
 		for _, file := range files {
 			found.keptFiles[file.ObjectName] = file
-			if bestStates[file.ObjectName] = found.inventory.findCopy(file).state; bestStates[file.ObjectName] < copyArchived {
+			if bestStates[file.ObjectName] = found.inventory.findCopy(file).state; bestStates[file.ObjectName] == copyCondemned {
+				return found, fmt.Errorf("nothing was deleted, because files of %s %s", stored.Name, condemnedCause)
+			} else if bestStates[file.ObjectName] < copyArchived {
 				return found, fmt.Errorf("nothing was deleted, because files of %s are missing or have another size; delete that object to give up its backup", stored.Name)
 			}
 		}
@@ -299,23 +302,21 @@ func (p *pruner) verifyReplacements(ctx context.Context, plan garbage) error {
 
 // deleteGarbage condemns the files of plan, and deletes those that are still garbage then.
 func (p *pruner) deleteGarbage(ctx context.Context, plan garbage) (garbage, error) {
-	var list strings.Builder
-	for name := range plan.files {
-		list.WriteString(name + "\n")
-	}
-	err := writeBytes(ctx, p.store, p.listName, []byte(list.String()))
+	err := writeDeletionList(ctx, p.store, p.listName, slices.Collect(maps.Keys(plan.files)))
 	var confirmed garbage
 	if err == nil {
 		confirmed, err = p.findGarbage(ctx)
 	}
-	if err != nil {
+	if err == nil {
+		err = visitConcurrently(ctx, deletionConcurrency, p.expired, func(ctx context.Context, stored storedManifest) error {
+			return deleteObject(ctx, p.store, stored.Name)
+		})
+	}
+	if err != nil { // No deletion of a file was sent.
 		runCleanup(ctx, func(ctx context.Context) error { return deleteObject(ctx, p.store, p.listName) })
 		return plan, err
 	}
-	var manifestNames, fileNames []string
-	for _, stored := range p.expired {
-		manifestNames = append(manifestNames, stored.Name)
-	}
+	var fileNames []string
 	for name := range plan.files {
 		if _, isGarbage := confirmed.files[name]; isGarbage {
 			fileNames = append(fileNames, name)
@@ -324,7 +325,7 @@ func (p *pruner) deleteGarbage(ctx context.Context, plan garbage) (garbage, erro
 		}
 	}
 	// After a failure the list stays, because a deletion without a reply may still happen.
-	for _, names := range [][]string{manifestNames, fileNames, append(confirmed.staleNames, p.listName)} {
+	for _, names := range [][]string{fileNames, append(confirmed.staleNames, p.listName)} {
 		err := visitConcurrently(ctx, deletionConcurrency, names, func(ctx context.Context, name string) error { return deleteObject(ctx, p.store, name) })
 		if err != nil {
 			return plan, err

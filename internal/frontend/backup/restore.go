@@ -242,6 +242,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 			BaseTime: j.getBaseTime(), Instant: j.replay.instant, ExpiryFreezes: j.replay.expiryFreezes,
 			FrozenClocks: frozenClocks, MaxExpiryTime: j.replay.maxExpiryTime, MayLackFreezes: j.mayLackFreezes, IsLocal: j.manifest.ClusterId == j.clusterID,
 		}
+		if !exists {
+			times.ErasureDeadline = j.replay.definition.ErasureDeadline
+		}
 		if options.MayKeepExpiredCells && options.ShouldRemoveTTL && options.At.IsZero() { // No other restore has every stored write.
 			times.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }
 		}

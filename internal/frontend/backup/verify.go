@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
@@ -35,7 +36,8 @@ func (s *session) findMissingFiles(ctx context.Context, files []backupfile.File)
 	}
 }
 
-// verifyCopy sets s.isIntact. An unreadable copy counts as damaged, unless the whole location is unavailable.
+// verifyCopy sets s.isIntact. An unreadable copy is replaced like a damaged one, unless the
+// storage has refused the request, or the whole location is unavailable.
 func (s *session) verifyCopy(ctx context.Context, stored backupfile.File) (err error) {
 	if _, isBucket := s.store.(*objectstore.Bucket); isBucket && s.clusterVersion >= clusterversion.V4 {
 		verification := &pb.TransferRequest_VerifyObject{VerifyObject: &pb.VerifyObject{Name: stored.ObjectName, SizeBytes: stored.GetObjectSize()}}
@@ -48,6 +50,8 @@ func (s *session) verifyCopy(ctx context.Context, stored backupfile.File) (err e
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
+	} else if rpc.GetCode(err) == rpc.CodeInvalid {
+		return err
 	} else if err != nil {
 		if _, err := s.store.ListObjects(ctx, runningDirectory); err != nil {
 			return err
@@ -64,6 +68,14 @@ func (s *session) listDamagedCopies() (names []string) {
 		}
 	}
 	return names
+}
+
+// condemnDamagedCopies puts them on a deletion list, so that a restore prefers any other copy.
+func (s *session) condemnDamagedCopies(ctx context.Context) error {
+	if names := s.listDamagedCopies(); len(names) > 0 {
+		return writeDeletionList(ctx, s.store, drawDeletionListName(), names)
+	}
+	return nil
 }
 
 // pacedSink discards its input at the rate of the session, and counts it as progress.

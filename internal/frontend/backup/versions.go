@@ -2,8 +2,8 @@ package backup
 
 import (
 	"context"
+	"slices"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 )
 
@@ -16,7 +16,7 @@ func ListNoncurrentVersions(ctx context.Context, store objectstore.Store) (versi
 	for _, directory := range locationDirectories {
 		err := retryTransient(ctx, func() error {
 			listed, err := bucket.ListNoncurrentVersions(ctx, directory)
-			versions = append(versions, listed...)
+			versions = append(versions, slices.DeleteFunc(listed, func(version objectstore.Version) bool { return !isOwnName(version.Name) })...)
 			return err
 		})
 		if err != nil {
@@ -32,5 +32,3 @@ func DeleteVersions(ctx context.Context, store objectstore.Store, versions []obj
 		return retryTransient(ctx, func() error { return store.(*objectstore.Bucket).DeleteVersion(ctx, version) })
 	})
 }
-
-var locationDirectories = []string{completeDirectory, runningDirectory, segmentDirectory, backupfile.Directory}

@@ -86,6 +86,10 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 	if err != nil {
 		return nil, err
 	}
+	info, err := cluster.Table(source).Describe(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for droppedNames := []string{}; ; {
 		base, cursor, err := selectBase(ctx, cluster, source, keys, instant, droppedNames)
 		if err != nil {
@@ -93,6 +97,7 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 		}
 		times := ReplayTimes{
 			BaseTime: base.UnixMicroseconds, Instant: instant, AttributeTime: attributeTime, ExpiryFreezes: now.ExpiryFreezes, MayLackFreezes: !now.FollowsV3(base.Id), IsLocal: true,
+			ErasureDeadline: &info.ErasureDeadline,
 		}
 		staging, err := Replay(ctx, cluster, base.Name, keys, times, readChanges(ctx, cluster, source, base.Name, keys, cursor, instant))
 		if !errors.Is(err, client.ErrNotFound) {

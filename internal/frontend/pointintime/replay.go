@@ -36,6 +36,8 @@ type ReplayTimes struct {
 	MayLackFreezes bool
 	// OnUnknownExpiry, if set, is called instead of the refusal of cells that may have expired before the instant.
 	OnUnknownExpiry func()
+	// ErasureDeadline, unless nil, replaces that of the base. No change reports it.
+	ErasureDeadline *time.Duration
 	// IsLocal is set if the source is the restoring cluster.
 	IsLocal bool
 }
@@ -76,6 +78,11 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 		return err
 	}
 	s.families = info.Families
+	if deadline := s.times.ErasureDeadline; deadline != nil && *deadline != info.ErasureDeadline {
+		if err := clone.Alter(ctx, client.TableChange{ErasureDeadline: deadline}); err != nil {
+			return err
+		}
+	}
 	expiryTime, err := s.estimateExpiryTime(ctx)
 	if err != nil {
 		return err

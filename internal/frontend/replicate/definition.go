@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -29,10 +31,28 @@ func (w *copyWriter) followDefinition(ctx context.Context) (stopFollowing func()
 	return clock.StartRepeating(ctx, definitionInterval, update)
 }
 
+// describeSource refuses another table that has the source's name.
+func (w *copyWriter) describeSource(ctx context.Context) (client.TableInfo, error) {
+	info, err := w.source.Describe(ctx)
+	if err == nil {
+		err = w.checkSourceIdentity(ctx, info.ID)
+	}
+	return info, err
+}
+
+func (w *copyWriter) checkSourceIdentity(ctx context.Context, tableID uint64) error {
+	clusterID, err := extension.GetClusterID(w.source, ctx)
+	if err == nil && (clusterID != w.sourceClusterID || tableID != w.sourceTableID) {
+		return fmt.Errorf("table %q has id %d in cluster %x, but the copy is of id %d in cluster %x: %w",
+			w.tableName, tableID, clusterID, w.sourceTableID, w.sourceClusterID, client.ErrDiscontinuity)
+	}
+	return err
+}
+
 func (w *copyWriter) copyDefinition(ctx context.Context, writerToken uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, definitionTimeout)
 	defer cancel()
-	source, sourceErr := w.source.Describe(ctx)
+	source, sourceErr := w.describeSource(ctx)
 	copied, err := w.table.Describe(ctx)
 	sourceSchema := source.Attributes[schema.Attribute]
 	if err := cmp.Or(sourceErr, err); err != nil || source.ErasureDeadline == copied.ErasureDeadline && bytes.Equal(sourceSchema, copied.Attributes[schema.Attribute]) {

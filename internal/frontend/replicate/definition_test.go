@@ -30,3 +30,29 @@ func TestCopyFollowsTheErasureDeadlineAndTheSchema(t *testing.T) {
 		requireFollowed(0, func() { time.Sleep(definitionInterval) })
 	})
 }
+
+func TestCopyTakesNoDefinitionFromAnotherTableWithItsName(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		ctx, definition := f.Context(), client.TableSchema{Key: "{id}", Columns: "id bigint, kwh numeric", Family: "a"}
+		require.NoError(f, f.source.table.SetSchema(ctx, definition))
+		require.NoError(f, f.runOnce())
+		source, err := f.source.table.Describe(ctx)
+		require.NoError(f, err)
+		require.NoError(f, f.source.table.Drop(ctx))
+		require.NoError(f, f.source.client.CreateTable(ctx, client.TableSpec{Name: source.Name, Families: source.Families, ChangeRetention: source.ChangeRetention}))
+		require.ErrorIs(f, f.runOnce(), client.ErrDiscontinuity)
+		info, err := f.destination.table.Describe(ctx)
+		require.NoError(f, err)
+		copied, _ := info.GetSchema()
+		require.Equal(f, definition, copied)
+	})
+}
+
+func TestCopyRefusesAnotherWritersDefinition(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		require.NoError(f, f.runOnce())
+		definition := client.TableSchema{Key: "{id}", Columns: "id bigint, kwh numeric", Family: "a"}
+		require.ErrorIs(f, f.destination.table.SetSchema(f.Context(), definition), client.ErrInvalid)
+		require.ErrorIs(f, f.destination.table.Alter(f.Context(), client.TableChange{ErasureDeadline: new(90 * 24 * time.Hour)}), client.ErrInvalid)
+	})
+}

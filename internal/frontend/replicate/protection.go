@@ -82,7 +82,10 @@ func (w *copyWriter) checkSourceCopy(ctx context.Context, changes []client.Chang
 		return err
 	}
 	source, err := extension.LoadTableRecord(w.source, ctx)
-	if source.GetFollower() == nil {
+	if err == nil {
+		err = w.checkSourceIdentity(ctx, source.GetId())
+	}
+	if err != nil || source.GetFollower() == nil {
 		return err
 	} else if len(source.Attributes[row.ProtectionAttribute]) == 0 {
 		return w.newRefusal("the source is itself a copy, and without a protection of its own it passes on a restore of every row")

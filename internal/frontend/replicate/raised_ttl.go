@@ -101,7 +101,7 @@ func (w *copyWriter) recopyExpiredCells(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	info, err := w.source.Describe(ctx)
+	info, err := w.describeSource(ctx)
 	if err != nil {
 		return err
 	}

@@ -126,6 +126,7 @@ func (r *replicator) acquireCopy(ctx context.Context) (*copyWriter, error) {
 	}
 	writer.progress, err = writer.store.loadProgress(ctx)
 	writer.progress.CreatorStartTime = r.copyStartTime
+	writer.sourceClusterID, writer.sourceTableID = writer.progress.Applied.ClusterID, writer.progress.Applied.TableID
 	return writer, err
 }
 

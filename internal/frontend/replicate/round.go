@@ -15,12 +15,14 @@ const finalStoreTimeout = 2 * time.Second
 
 // copyWriter applies rounds with one writer token. It is unusable after an error.
 type copyWriter struct {
-	source, table *client.Table
-	tableName     string
-	sourceCluster *client.Client
-	store         *progressStore
-	logger        *slog.Logger
-	sourceClock   sourceClock
+	// source finds a table by its name, and these identify the one that is copied.
+	sourceClusterID, sourceTableID uint64
+	source, table                  *client.Table
+	tableName                      string
+	sourceCluster                  *client.Client
+	store                          *progressStore
+	logger                         *slog.Logger
+	sourceClock                    sourceClock
 	// isSourceCopy is set if the source was itself a copy when the process began.
 	isSourceCopy bool
 	// progress may be ahead of the stored one: the end of a round is stored with the start of the next.

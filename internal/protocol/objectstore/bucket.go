@@ -20,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -77,8 +78,14 @@ func newBucket(location *pb.Bucket, provider aws.CredentialsProvider) (*Bucket, 
 		HTTPClient:   &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 		// Every service takes a Content-MD5, but not the checksums that follow the content.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
-		ContinueHeaderThresholdBytes: -1,
+		ContinueHeaderThresholdBytes: -1, APIOptions: []func(*middleware.Stack) error{omitAcceptEncoding},
 	})}, err
+}
+
+// omitAcceptEncoding keeps that header out of the signature, because some services rewrite it before they verify that.
+func omitAcceptEncoding(stack *middleware.Stack) error {
+	_, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	return err
 }
 
 // GetLocation returns what another process needs to open the same store now.
@@ -111,7 +118,7 @@ func (b *Bucket) translateError(action, name string, err error) error {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	lookup, _ := errors.AsType[*net.DNSError](err)
 	switch {
-	case status == http.StatusNotFound:
+	case status == http.StatusNotFound && strings.HasPrefix(refusalCode, "NoSuch"): // A proxy's 404 says nothing about the object.
 		code = rpc.CodeNotFound
 	case transientStatuses[status], transientCodes[refusalCode]:
 	case status >= http.StatusMultipleChoices && status < http.StatusInternalServerError,
@@ -213,6 +220,16 @@ func (d download) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// checkListing refuses a page that is no listing, such as a proxy's maintenance page, which the SDK decodes as an empty one.
+func (b *Bucket) checkListing(directory string, hasElements bool, isTruncated *bool, hasMorePages bool) error {
+	if !hasElements && isTruncated == nil {
+		return rpc.Errorf(rpc.CodeUnavailable, "list %v%s: the reply has status 200, but is no S3 listing", b, directory)
+	} else if aws.ToBool(isTruncated) && !hasMorePages {
+		return rpc.Errorf(rpc.CodeInvalid, "list %v%s: the listing is truncated, but has no continuation token", b, directory)
+	}
+	return nil
+}
+
 // ListObjects implements Store.
 func (b *Bucket) ListObjects(ctx context.Context, directory string) (objects []Object, _ error) {
 	var tieredIndexes []int
@@ -220,8 +237,8 @@ func (b *Bucket) ListObjects(ctx context.Context, directory string) (objects []O
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return nil, b.translateError("list", directory, err)
-		} else if aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
-			return nil, rpc.Errorf(rpc.CodeInvalid, "list %v%s: the listing is truncated, but has no continuation token", b, directory)
+		} else if err := b.checkListing(directory, page.Name != nil || len(page.Contents) > 0, page.IsTruncated, pages.HasMorePages()); err != nil {
+			return nil, err
 		}
 		for _, subdirectory := range page.CommonPrefixes {
 			page.Contents = append(page.Contents, types.Object{Key: subdirectory.Prefix})

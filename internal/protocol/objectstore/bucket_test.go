@@ -22,7 +22,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-const emptyListing = "<ListBucketResult></ListBucketResult>"
+const emptyListing = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
 
 func openMockBucket(t *testing.T, handler http.HandlerFunc) *Bucket {
 	server := httptest.NewServer(handler)

@@ -18,6 +18,7 @@ var getTransport = sync.OnceValues(func() (*http.Transport, error) { return newT
 // newTransport returns a transport whose connections fail once they have moved no byte for timeout.
 func newTransport(timeout time.Duration) *http.Transport {
 	transport := awshttp.NewBuildableClient().GetTransport()
+	transport.DisableCompression = true
 	dial := transport.DialContext
 	// In HTTP/2, one stream can stall while the others move bytes.
 	transport.ForceAttemptHTTP2, transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = false, timeout/2, statConcurrency

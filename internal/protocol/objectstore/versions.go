@@ -9,6 +9,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
 // Version is the content that a bucket with versioning keeps of a deleted or replaced object.
@@ -26,9 +28,13 @@ func (b *Bucket) ListNoncurrentVersions(ctx context.Context, directory string) (
 			return nil, nil
 		} else if err != nil {
 			return nil, b.translateError("list the versions (s3:ListBucketVersions) of", directory, err)
+		} else if err := b.checkListing(directory, page.Name != nil || len(page.Versions) > 0, page.IsTruncated, pages.HasMorePages()); err != nil {
+			return nil, err
 		}
 		for _, version := range page.Versions {
-			if !aws.ToBool(version.IsLatest) {
+			if version.IsLatest == nil || !*version.IsLatest && aws.ToString(version.VersionId) == "" {
+				return nil, rpc.Errorf(rpc.CodeInvalid, "list the versions of %v%s: the listing lacks IsLatest or VersionId for %q, so it does not say which versions are noncurrent", b, directory, aws.ToString(version.Key))
+			} else if !*version.IsLatest {
 				name := strings.TrimPrefix(aws.ToString(version.Key), b.location.Prefix)
 				versions = append(versions, Version{Object{Name: name, SizeBytes: aws.ToInt64(version.Size), ModificationTime: aws.ToTime(version.LastModified)}, version.VersionId})
 			}
