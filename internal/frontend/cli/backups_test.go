@@ -32,10 +32,10 @@ func (b *versionedBucket) ServeHTTP(response http.ResponseWriter, request *http.
 	case b.listingStatus != http.StatusOK:
 		response.WriteHeader(b.listingStatus)
 	default:
-		fmt.Fprint(response, "<ListVersionsResult>")
+		fmt.Fprint(response, "<ListVersionsResult><IsTruncated>false</IsTruncated>")
 		for id, isLatest := range b.isLatest {
-			if strings.HasPrefix("daily/files/a.sst", query.Get("prefix")) {
-				fmt.Fprintf(response, "<Version><Key>daily/files/a.sst</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest></Version>", id, isLatest)
+			if strings.HasPrefix("daily/files/1-2-3-4-5.sst", query.Get("prefix")) {
+				fmt.Fprintf(response, "<Version><Key>daily/files/1-2-3-4-5.sst</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest></Version>", id, isLatest)
 			}
 		}
 		fmt.Fprint(response, "</ListVersionsResult>")

@@ -15,7 +15,7 @@ var consumerMutants = []mutant{
 	},
 	{
 		"a change of a copy's families or token needs its token",
-		"coordinator/schema.go", "if len(alter.SetFamilies)+len(alter.DropFamilies) > 0 || alter.WriterToken != 0 || newToken != 0 || alter.MinSourceClock != 0 {", "if false {",
+		"coordinator/schema.go", "if changesDefinition || alter.WriterToken != 0 || newToken != 0 || alter.MinSourceClock != 0 {", "if false {",
 		"frontend/replicate", "EarlierWriterChangesNothing",
 	},
 	{
