@@ -120,9 +120,13 @@ type Manifest struct {
 	// regions of a table with freezes_expiry pass it on.
 	FreezeTime int64 `protobuf:"varint,30,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
 	// Absent unless the table has had a change retention. In a snapshot part it starts at time_mark.
-	ChangeLog     *ChangeLog `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangeLog *ChangeLog `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
+	// The server has dated no cell of the files above server_timestamp_bound. That holds only while
+	// server_timestamp_bound_mark equals timestamp_mark, because releases up to 0.6.0 change neither.
+	ServerTimestampBound     int64 `protobuf:"varint,44,opt,name=server_timestamp_bound,json=serverTimestampBound,proto3" json:"server_timestamp_bound,omitempty"`
+	ServerTimestampBoundMark int64 `protobuf:"varint,45,opt,name=server_timestamp_bound_mark,json=serverTimestampBoundMark,proto3" json:"server_timestamp_bound_mark,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -300,6 +304,20 @@ func (x *Manifest) GetChangeLog() *ChangeLog {
 		return x.ChangeLog
 	}
 	return nil
+}
+
+func (x *Manifest) GetServerTimestampBound() int64 {
+	if x != nil {
+		return x.ServerTimestampBound
+	}
+	return 0
+}
+
+func (x *Manifest) GetServerTimestampBoundMark() int64 {
+	if x != nil {
+		return x.ServerTimestampBoundMark
+	}
+	return 0
 }
 
 // ChangeLog holds a region's flushed changes. Its times are change times, in microseconds.
@@ -897,7 +915,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\x87\b\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xfc\b\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -923,7 +941,9 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\vfreeze_time\x18\x1e \x01(\x03R\n" +
 	"freezeTime\x125\n" +
 	"\n" +
-	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\"\x80\x03\n" +
+	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\x124\n" +
+	"\x16server_timestamp_bound\x18, \x01(\x03R\x14serverTimestampBound\x12=\n" +
+	"\x1bserver_timestamp_bound_mark\x18- \x01(\x03R\x18serverTimestampBoundMark\"\x80\x03\n" +
 	"\tChangeLog\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12\x1d\n" +
 	"\n" +

@@ -631,8 +631,10 @@ type Table struct {
 	AttributeChanges []*AttributeChange `protobuf:"bytes,20,rep,name=attribute_changes,json=attributeChanges,proto3" json:"attribute_changes,omitempty"`
 	// The last change of grants under a change retention at cluster version 4 or later.
 	LastGrantChange *GrantChange `protobuf:"bytes,21,opt,name=last_grant_change,json=lastGrantChange,proto3" json:"last_grant_change,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Cluster time before which a write may have been sent to an earlier table with this name. Releases up to 0.6.0 set none.
+	PredecessorEndTime int64 `protobuf:"varint,44,opt,name=predecessor_end_time,json=predecessorEndTime,proto3" json:"predecessor_end_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -761,6 +763,13 @@ func (x *Table) GetLastGrantChange() *GrantChange {
 		return x.LastGrantChange
 	}
 	return nil
+}
+
+func (x *Table) GetPredecessorEndTime() int64 {
+	if x != nil {
+		return x.PredecessorEndTime
+	}
+	return 0
 }
 
 // GrantChange lets a restore decide whether the grants that it has read are those of its instant.
@@ -2040,7 +2049,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
 	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
 	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\x12B\n" +
-	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\"\xf4\x06\n" +
+	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\"\xa6\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -2059,7 +2068,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\r \x03(\x04R\tformerIds\x12I\n" +
 	"\x11attribute_changes\x18\x14 \x03(\v2\x1c.regiondb.v1.AttributeChangeR\x10attributeChanges\x12D\n" +
-	"\x11last_grant_change\x18\x15 \x01(\v2\x18.regiondb.v1.GrantChangeR\x0flastGrantChange\x1aM\n" +
+	"\x11last_grant_change\x18\x15 \x01(\v2\x18.regiondb.v1.GrantChangeR\x0flastGrantChange\x120\n" +
+	"\x14predecessor_end_time\x18, \x01(\x03R\x12predecessorEndTime\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +
