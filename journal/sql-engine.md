@@ -16,12 +16,12 @@ Every question about many meters needed a program or a second database. Trials o
 
 With the engine, the binary grew from 73 MB (0.5.0) to 92 MB, and its initialization by under 1 ms.
 
-Reading the grammar, and comparing with PostgreSQL, showed input whose tree has another meaning. The binder cannot see that, so `checkTokens` refuses it. Check this list when the parser is upgraded.
+Reading the grammar, and comparing with PostgreSQL, showed input whose tree has another meaning. The binder cannot see that. 0.6.0 refused the forms below by a list, which [a check of every token](sql-token-accounting.md) has replaced.
 
 - `(SELECT … ORDER BY a) LIMIT 1` loses its `ORDER BY`, and an outer `WITH` replaces an inner one.
 - `substring(s FOR 2 FROM 3)` swaps its arguments, and `float(10)` becomes a double.
 - `OVER (w)` has the tree of `OVER w`.
-- `COPY (…) TO STDOUT` without `WITH` takes an option from an earlier parse, because its rule leaves a value of the pooled stack. `checkTokens` inserts the word.
+- `COPY (…) TO STDOUT` without `WITH` takes an option from an earlier parse, because its rule leaves a value of the pooled stack. `normalizeText` inserts the word.
 - `E'\xe4'` becomes a character, `N'a'` loses its type, and some long names are not cut.
 - The lexer is quadratic in a run of operator characters and in a string that continues on many lines: 1 MB of either took more than 15 s.
 

@@ -33,7 +33,11 @@ func (b *binder) bindFunctionCall(s *scope, tree *ast.FuncCall) *expression {
 		}
 		return b.bindExpression(s, argument)
 	})
-	order := b.bindSortKeys(tree.AggOrder, func(key ast.Node) *expression { return b.bindExpression(s, key) })
+	order := b.bindSortKeys(tree.AggOrder, func(key ast.Node) *expression {
+		bound := b.bindExpression(s, key)
+		refuseIf(tree.AggWithinGroup && bound.resultType == value.Unknown, "WITHIN GROUP with an untyped literal")
+		return bound
+	})
 	filter := b.bindCondition(s, "FILTER", tree.AggFilter)
 	if name == "count" && tree.AggStar {
 		arguments = append(arguments, newLiteral(value.Boolean, value.NewBoolean(true)))

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -32,6 +33,8 @@ type binder struct {
 	depth          int
 	// readsSettings is set by current_setting and pg_settings.
 	readsSettings bool
+	// collation is that of the first COLLATE. PostgreSQL fails where two different ones meet.
+	collation string
 }
 
 // enterLevel counts one level of recursion, until the result is called.
@@ -107,6 +110,8 @@ func (b *binder) bindNode(s *scope, tree ast.Node) *expression {
 	case *ast.CollateClause:
 		operand := b.bindExpression(s, tree.Arg)
 		refuseIf(!slices.Contains([]string{"C", "POSIX", "default"}, getSystemName(tree.Collname)), `a collation other than "C"`)
+		b.collation = cmp.Or(b.collation, getSystemName(tree.Collname))
+		refuseIf(b.collation != getSystemName(tree.Collname), "a statement with two different collations")
 		refuseIf(operand.resultType != value.Unknown && operand.resultType.Category != value.StringCategory, "COLLATE for type "+operand.resultType.SQLName)
 		return operand
 	case *ast.A_Expr:
@@ -282,7 +287,10 @@ func (b *binder) bindCast(s *scope, tree *ast.TypeCast) *expression {
 		if len(getItems(array.Elements)) == 0 {
 			return newLiteral(target, value.NewArray(nil))
 		}
-		return b.resolveCall(function.ArrayName, mapSlice(b.bindExpressions(s, array.Elements.Items), func(e *expression) *expression { return b.castTo(e, target.Element) })...)
+		return b.resolveCall(function.ArrayName, mapSlice(b.bindExpressions(s, array.Elements.Items), func(e *expression) *expression {
+			refuseIf(e.resultType.Element != nil, "an array of arrays")
+			return b.castTo(e, target.Element)
+		})...)
 	}
 	operand := b.bindExpression(s, tree.Arg)
 	modifiers := mapSlice(getItems(tree.TypeName.Typmods), func(modifier ast.Node) int64 {
@@ -313,8 +321,8 @@ func (b *binder) negateIf(isNegated bool, condition *expression) *expression {
 	return condition
 }
 
-// bindConnective flattens a chain of AND or of OR, so that its length does not count as depth.
-func (b *binder) bindConnective(s *scope, tree *ast.BoolExpr) *expression {
+// listOperands flattens a chain of AND or of OR, so that its length does not count as depth.
+func listOperands(tree *ast.BoolExpr) []ast.Node {
 	operands := slices.Clone(tree.Args.Items)
 	for slices.Reverse(operands); tree.Boolop != ast.NOT_EXPR; {
 		first, isConnective := operands[len(operands)-1].(*ast.BoolExpr)
@@ -324,8 +332,12 @@ func (b *binder) bindConnective(s *scope, tree *ast.BoolExpr) *expression {
 		operands = append(operands[:len(operands)-1], first.Args.Items[1], first.Args.Items[0])
 	}
 	slices.Reverse(operands)
+	return operands
+}
+
+func (b *binder) bindConnective(s *scope, tree *ast.BoolExpr) *expression {
 	connective := map[ast.BoolExprType]operation{ast.AND_EXPR: andOperation, ast.OR_EXPR: orOperation, ast.NOT_EXPR: notOperation}[tree.Boolop]
-	return b.newCondition(connective, mapSlice(operands, func(operand ast.Node) *expression { return b.bindCondition(s, "AND, OR or NOT", operand) })...)
+	return b.newCondition(connective, mapSlice(listOperands(tree), func(operand ast.Node) *expression { return b.bindCondition(s, "AND, OR or NOT", operand) })...)
 }
 
 func (b *binder) bindBooleanTest(s *scope, tree *ast.BooleanTest) *expression {

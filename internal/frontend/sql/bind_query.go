@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,13 +31,18 @@ func (b *binder) bindQuery(s *scope, tree ast.Node) relation {
 	return query
 }
 
-// bindUntypedQuery leaves a literal's type for a set operation to decide.
-func (b *binder) bindUntypedQuery(s *scope, statement ast.Node) (query relation) {
-	defer b.enterLevel()()
+func requireSelect(statement ast.Node) *ast.SelectStmt {
 	tree, isSelect := statement.(*ast.SelectStmt)
 	if !isSelect {
 		panic(value.Errorf(value.FeatureNotSupported, "this statement is not supported: SQL is read-only, with SELECT, EXPLAIN, SET, SHOW and transaction commands"))
 	}
+	return tree
+}
+
+// bindUntypedQuery leaves a literal's type for a set operation to decide.
+func (b *binder) bindUntypedQuery(s *scope, statement ast.Node) (query relation) {
+	defer b.enterLevel()()
+	tree := requireSelect(statement)
 	refuseIf(tree.IntoClause != nil || len(getItems(tree.LockingClause)) > 0, "SELECT with INTO or FOR UPDATE")
 	refuseIf(tree.LimitOption == ast.LIMIT_OPTION_WITH_TIES, "FETCH WITH TIES")
 	if tree.WithClause != nil {
@@ -162,16 +168,28 @@ func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	}
 	s.calls, s.allowsWindows = calls, true
 	query.columns = b.bindTargets(s, getItems(tree.TargetList))
+	keyOutputs := map[*namedExpression]bool{} // The output columns that the keys stand for.
 	bindKey := func(key ast.Node) *expression {
 		if output := findOutput(query.columns, key); output != nil {
-			output.expression = b.resolveUnknown(output.expression)
+			output.expression, keyOutputs[output] = b.resolveUnknown(output.expression), true
 			return output.expression
 		}
-		return b.resolveUnknown(b.bindExpression(s, key))
+		bound := b.resolveUnknown(b.bindExpression(s, key))
+		if len(getItems(tree.DistinctClause)) > 0 {
+			if index := findAsWritten(query.getExpressions(), bound); index >= 0 {
+				keyOutputs[&query.columns[index]] = true
+			}
+		}
+		return bound
 	}
 	order := b.bindSortKeys(tree.SortClause, bindKey)
 	checkColumnCount(len(getItems(tree.DistinctClause)) + len(getItems(tree.GroupClause)))
 	distinctKeys := mapSlice(getItems(tree.DistinctClause), bindKey)
+	for _, key := range distinctKeys { // PostgreSQL takes two equal output columns for different keys.
+		b.countWork(len(keyOutputs))
+		equalOutputs := slices.DeleteFunc(slices.Collect(maps.Keys(keyOutputs)), func(output *namedExpression) bool { return !isEqualAsWritten(output.expression, key) })
+		refuseIf(len(equalOutputs) > 1, "DISTINCT ON and ORDER BY that name a key by two output columns")
+	}
 	refuseIf(len(calls.usedWindowNames) < len(calls.namedWindows), "a WINDOW that the query does not use")
 	s.allowsWindows = false
 	having := b.bindClause(s, "HAVING", tree.HavingClause)

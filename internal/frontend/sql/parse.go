@@ -1,10 +1,8 @@
 package sql
 
 import (
-	"regexp"
-	"slices"
+	"fmt"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/multigres/multigres/go/common/parser"
 	"github.com/multigres/multigres/go/common/parser/ast"
@@ -24,7 +22,7 @@ const (
 // ParsedStatement is the syntax tree of one statement. Sessions may share it.
 type ParsedStatement struct{ Tree ast.Node }
 
-// Parse returns the statements of text: none if it has only comments.
+// Parse returns the statements of text: none if it has only comments. It refuses a statement whose tree does not account for all its tokens.
 func Parse(text string) (statements []ParsedStatement, err error) {
 	defer value.RecoverError(&err)
 	if len(text) > MaxStatementBytes {
@@ -32,7 +30,7 @@ func Parse(text string) (statements []ParsedStatement, err error) {
 	}
 	value.Text.Parse(nil, text)
 	defer func() {
-		// Some rules of the grammar assert the type of a node, and fail on rare input.
+		// Some rules of the grammar and of the matcher assert the type of a node, and fail on rare input.
 		if recovered := recover(); recovered != nil {
 			if _, isReported := recovered.(*value.Error); !isReported {
 				recovered = value.Unsupportedf("this syntax")
@@ -40,10 +38,12 @@ func Parse(text string) (statements []ParsedStatement, err error) {
 			panic(recovered)
 		}
 	}()
-	trees, err := parser.ParseSQL(checkTokens(text))
+	normalized := normalizeText(text)
+	trees, err := parser.ParseSQL(normalized)
 	if err != nil {
-		return nil, value.Errorf(value.SyntaxError, "%.300s", err)
+		return nil, newSyntaxError(normalized, err)
 	}
+	matchStatements(text, trees)
 	for _, tree := range trees {
 		statements = append(statements, ParsedStatement{tree})
 	}
@@ -54,106 +54,67 @@ func newDepthError() *value.Error {
 	return value.Errorf(value.StatementTooComplex, "the statement is nested more than %d levels deep", maxDepth)
 }
 
-// The lexer takes quadratic time on a string literal that continues on many lines, and on a long run of operator characters.
-var continuationPattern = regexp.MustCompile(`'[ \t\f]*[\r\n]\s*[eE]?'`)
-
-// The lexer reads N'...' as a plain literal, and E'\xe4' as a character instead of a byte.
-var misreadStringPattern = regexp.MustCompile(`^[nN]|^[eE]'(?s:[^\\]|\\.)*\\(x[89a-fA-F][[:xdigit:]]|[2-7][0-7]{2})`)
-
-func startsWithLongOperator(text string) bool {
-	const maxLength = 32
-	return len(text) > maxLength && strings.Trim(text[:maxLength+1], "+-*/<>=~!@#%^&|`?") == "" &&
-		!strings.Contains(text[:maxLength+1], "--") && !strings.Contains(text[:maxLength+1], "/*")
-}
-
 // A nesting is an open parenthesis, bracket or CASE.
 type nesting struct {
-	// previousToken precedes it, and firstToken is the first one inside that is no parenthesis.
-	previousToken, firstToken int
-	// pendingCount and tokenCount are those of checkTokens at its start.
-	pendingCount, tokenCount int
-	isInBetween, hasFor      bool
+	// pendingCount is that of normalizeText at its start.
+	pendingCount int
+	isInBetween  bool
 }
 
-// checkTokens limits the nesting before the parser runs, and refuses the forms for which
-// the parser builds a tree with another meaning; see journal/sql-engine.md.
-// It returns text with WITH after each TO STDOUT, because the parser otherwise takes an option from an earlier parse.
-func checkTokens(text string) string {
-	if len(continuationPattern.FindAllStringIndex(text, maxDepth)) == maxDepth {
-		panic(value.Errorf(value.StatementTooComplex, "string literals continue on %d or more lines", maxDepth))
-	}
-	lexer := parser.NewLexer(text)
-	nestings := []nesting{{}}
-	var closed nesting
-	var optionOffsets []int
-	var copiesWindow, hasWindowClause, hasNamedFrame bool
-	pendingCount, tokenCount, joinCount := 0, 0, 0
-	for previous, token := int(';'), lexer.NextToken(); token != nil && token.Type != parser.EOF && !lexer.HasErrors(); previous, token = token.Type, lexer.NextToken() {
-		for index := len(nestings) - 1; index > 0 && nestings[index].firstToken == 0 && token.Type != '('; index-- {
-			nestings[index].firstToken = token.Type
-		}
-		if startsWithLongOperator(text[token.Position:]) {
-			panic(value.Errorf(value.StatementTooComplex, "more than 32 operator characters follow each other at byte %d", token.Position))
-		}
+// normalizeText returns the tokens of text in their plainest spelling, so that the parser's own lexer meets
+// no comment, escape or adjacent operators. It also limits the nesting before the parser runs.
+func normalizeText(text string) string {
+	var normalized strings.Builder
+	normalized.Grow(len(text) * 5 / 4)
+	s, nestings := scanner{rest: text}, []nesting{{}}
+	pendingCount, joinCount, isCopy := 0, 0, false
+	for previous, next := (token{symbolToken, ";"}), s.readToken(); next.kind != endToken; previous, next = next, s.readToken() {
+		normalized.WriteString(next.format())
+		normalized.WriteByte(' ')
 		current := &nestings[len(nestings)-1]
-		pendingCount, tokenCount = pendingCount+1, tokenCount+1
-		switch token.Type {
-		case '(', '[', parser.CASE:
-			refuseIf(previous == parser.FLOAT_P, "float(precision)")
-			nestings = append(nestings, nesting{previousToken: previous, pendingCount: pendingCount, tokenCount: tokenCount})
-		case ')', ']', parser.END_P:
-			copiesWindow = copiesWindow || current.previousToken == parser.OVER && tokenCount == current.tokenCount+2
-			if len(nestings) > 1 && (token.Type != parser.END_P || previous != '.' && previous != parser.AS) {
-				closed, pendingCount, nestings = *current, current.pendingCount, nestings[:len(nestings)-1]
+		if pendingCount++; previous.isSyntax(";") {
+			isCopy = next.isSyntax("copy")
+		}
+		syntax := next.text
+		if !next.isSyntax(syntax) || next.kind == wordToken && (previous.isSyntax(".") || previous.isSyntax("as")) {
+			syntax = ""
+		}
+		switch syntax {
+		case "(", "[", "case":
+			nestings = append(nestings, nesting{pendingCount: pendingCount})
+		case ")", "]", "end":
+			if len(nestings) > 1 {
+				pendingCount, nestings = current.pendingCount, nestings[:len(nestings)-1]
 			}
-		case parser.SCONST:
-			refuseIf(misreadStringPattern.MatchString(token.Text), "N'...', or the escape of a byte above 127,")
-		case parser.ICONST, parser.FCONST:
-			refuseIf(strings.ContainsAny(token.Text, "_xXoObB"), "a number with underscores or in another base")
-		case parser.IDENT:
-			refuseIf(len(token.Value.Str) > 63 || !utf8.ValidString(token.Value.Str), "this name of more than 63 bytes")
-		case parser.BETWEEN:
+		case "between":
 			current.isInBetween = true
-		case ',', ';', parser.AND, parser.OR, parser.WHEN, parser.UNION:
+		case ",", ";", "and", "or", "when", "union":
 			if !current.isInBetween {
 				pendingCount = current.pendingCount
 			}
 			current.isInBetween = false
-		case parser.WINDOW, parser.ROWS, parser.RANGE:
-			hasNamedFrame, hasWindowClause = hasNamedFrame || hasWindowClause && current.previousToken == parser.AS, hasWindowClause || token.Type == parser.WINDOW
-		case parser.STDOUT, parser.STDIN:
-			if previous == parser.TO {
-				optionOffsets = append(optionOffsets, token.Position+len(token.Text))
-			}
-		case parser.JOIN:
+		case "join":
 			joinCount++
-		case parser.FOR:
-			current.hasFor = true
-		case parser.FROM:
-			refuseIf(current.hasFor && current.previousToken == parser.SUBSTRING, "substring with FOR before FROM")
-		case parser.WITH:
-			if previous == parser.STDOUT && optionOffsets != nil {
-				optionOffsets = optionOffsets[:len(optionOffsets)-1]
-			}
-			if previous == '(' && slices.ContainsFunc(nestings, func(n nesting) bool { return n.previousToken == ')' && n.firstToken == parser.WITH }) {
-				panic(value.Unsupportedf("WITH directly inside another WITH's parenthesized query"))
-			}
-		case parser.ORDER, parser.LIMIT, parser.OFFSET, parser.FETCH:
-			if previous == ')' && slices.Contains([]int{parser.SELECT, parser.WITH, parser.VALUES, parser.TABLE}, closed.firstToken) &&
-				slices.Contains([]int{';', '(', ')', parser.EXPLAIN}, closed.previousToken) {
-				panic(value.Unsupportedf("ORDER BY, LIMIT or OFFSET after a parenthesized query"))
+		case "stdout", "stdin":
+			if following := s; isCopy && previous.isSyntax("to") && !following.readToken().isSyntax("with") {
+				normalized.WriteString("with ") // Without it, the parser takes an option from an earlier parse.
 			}
 		}
 		if len(nestings) > maxDepth || joinCount > maxDepth || pendingCount > maxPendingTokenCount {
 			panic(newDepthError())
 		}
 	}
-	refuseIf(copiesWindow && hasNamedFrame, "OVER (name) with a WINDOW that has a frame")
-	refuseIf(len(optionOffsets) > 100, "this number of COPY statements")
-	for _, offset := range slices.Backward(optionOffsets) {
-		text = text[:offset] + " WITH " + text[offset:]
+	return normalized.String()
+}
+
+// newSyntaxError quotes the end of the text that the parser has read.
+func newSyntaxError(normalized string, err error) *value.Error {
+	var offset int
+	if _, scanErr := fmt.Sscanf(err.Error(), "parse error at position %d", &offset); scanErr != nil || offset > len(normalized) {
+		return value.Errorf(value.SyntaxError, "%.300s", err)
 	}
-	return text
+	_, reason, _ := strings.Cut(err.Error(), ": ")
+	return value.Errorf(value.SyntaxError, "%.200s at the end of %q", reason, strings.TrimSpace(normalized[max(0, offset-60):offset]))
 }
 
 // getItems accepts a nil list.

@@ -75,7 +75,7 @@ func TestStatementsBeyondLimitsFail(t *testing.T) {
 		{"SELECT 1 FROM meters" + strings.Repeat(" CROSS JOIN (SELECT)", 5000), value.StatementTooComplex},
 		{"SELECT " + strings.Repeat("nullif(", 100) + "1" + strings.Repeat(", 2)", 100), value.StatementTooComplex},
 		{"SELECT 1" + strings.Repeat("+-", 400_000) + "1", value.StatementTooComplex},
-		{"SELECT " + strings.Repeat("'a'\n", 200_000), value.StatementTooComplex},
+		{"SELECT " + strings.Repeat("NOT ", 100) + "true" + strings.Repeat(" IS TRUE", 5000), value.StatementTooComplex},
 		{doubling, value.StatementTooComplex},
 		{"SELECT 1" + strings.Repeat(",1", 2000), value.ProgramLimitExceeded},
 		{"SELECT repeat('abc', 2000000000)", value.ProgramLimitExceeded},
@@ -99,6 +99,7 @@ func TestStatementsBeyondLimitsFail(t *testing.T) {
 	for text, expectedRow := range map[string]string{
 		"SELECT count(*) FROM meters WHERE false" + strings.Repeat(" OR meter_id = 42", 20_000):                     "1",
 		"SELECT count(*) FROM meters WHERE meter_id IN (1" + strings.Repeat(", 42", 20_000) + ")":                   "2",
+		"SELECT length(" + strings.Repeat("'a'\n", 200_000) + ")":                                                   "200000",
 		"SELECT round(stddev(g)) FROM generate_series(1, 300000) g":                                                 "86603",
 		"SELECT * FROM generate_series(1, 300000) g ORDER BY 1 DESC LIMIT 1":                                        "300000",
 		"SELECT count(*) FROM meters m WHERE 1 IN (SELECT generate_series FROM generate_series(m.meter_id, 20000))": "1",

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -155,14 +154,14 @@ func checkTransactionModes(modes *ast.NodeList) {
 
 func (s *Session) executeSet(tree *ast.VariableSetStmt) {
 	assign := func(current settings) settings {
-		switch {
-		case tree.Kind == ast.VAR_SET_MULTI:
+		switch tree.Kind {
+		case ast.VAR_SET_MULTI:
 			refuseIf(strings.Contains(tree.Name, "SNAPSHOT"), "SET TRANSACTION SNAPSHOT")
 			checkTransactionModes(tree.Args)
 			return current
-		case tree.Kind == ast.VAR_RESET_ALL:
+		case ast.VAR_RESET_ALL:
 			return s.defaults
-		case tree.Kind == ast.VAR_SET_VALUE && !slices.Equal([]string{tree.Name, getSettingText(getItems(tree.Args)...)}, []string{"timezone", "local"}):
+		case ast.VAR_SET_VALUE:
 			return current.assignValue(tree.Name, getSettingText(getItems(tree.Args)...))
 		}
 		refuseIf(tree.Kind == ast.VAR_SET_CURRENT, "SET FROM CURRENT")

@@ -284,3 +284,6 @@ SELECT meter_id, time FROM readings WHERE kwh * $1::int + $2 > 9 ORDER BY kwh - 
 SELECT sum(1 / (meter_id - 42)) FROM readings
 SELECT 1 / (meter_id - 2) FROM meters ORDER BY meter_id
 SELECT 1 / (meter_id - 100) FROM meters ORDER BY meter_id
+SELECT E'\303\244\v\x41\x\1011', U&'\00e4\+01F600\D83D\DE00\\', $a$'$$a$, 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaäb
+SELECT sum(feeder_id) OVER (w) FROM feeders WINDOW w AS (ORDER BY feeder_id ROWS 1 PRECEDING)
+SELECT sum(feeder_id) OVER (w), sum(feeder_id) OVER v FROM feeders WINDOW w AS (ORDER BY feeder_id), v AS (ORDER BY feeder_id ROWS 1 PRECEDING)

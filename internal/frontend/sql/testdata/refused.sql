@@ -1,4 +1,4 @@
--- PostgreSQL accepts each line. The engine must refuse it with SQLSTATE 0A000, and not ignore a clause.
+-- The engine must refuse each line with SQLSTATE 0A000, and not ignore a clause.
 INSERT INTO feeders VALUES (1, 'x')
 WITH d AS (DELETE FROM feeders RETURNING *) SELECT * FROM d
 CREATE TABLE t (a int)
@@ -25,11 +25,15 @@ SELECT (WITH a AS (SELECT f.name) SELECT (SELECT name FROM a)) FROM feeders f
 SELECT f FROM feeders f
 SELECT (1, 2) < ANY (SELECT 1, 2)
 SELECT name COLLATE "ucs_basic" FROM feeders
+SELECT name COLLATE "C", name COLLATE "default" FROM feeders
+SELECT DISTINCT ON (name) name AS a, * FROM feeders ORDER BY a, feeder_id
+SELECT mode() WITHIN GROUP (ORDER BY 'a')
 SELECT name SIMILAR TO 'a' FROM feeders
 SELECT concat(VARIADIC ARRAY['a'])
 SELECT make_date(year => 2026, month => 1, day => 1)
 SELECT (ARRAY[1, 2])[1:2]
 SELECT ARRAY[[1], [2]]
+SELECT ARRAY[ARRAY[1], ARRAY[2]]::text[]
 SELECT 1::real + 1::real
 SELECT sum(volts::real) FROM readings
 SELECT 'a'::char(2)
@@ -70,9 +74,11 @@ WITH a AS (SELECT 1) (SELECT * FROM feeders ORDER BY 1 LIMIT 1) ORDER BY 2
 SELECT * FROM (WITH a AS (SELECT 1) (WITH a AS (SELECT 2) SELECT * FROM a)) s
 SELECT substring('abcdef' FOR 2 FROM 3)
 SELECT 1::float(10)
-SELECT E'\303\244'
 SELECT N'a'
-SELECT 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaäb
+(SELECT * FROM feeders ORDER BY name LIMIT 1) FOR READ ONLY
+SELECT * FROM feeders.public.meters
+SELECT percentile_disc(0.5 ORDER BY 1) WITHIN GROUP (ORDER BY name) FROM feeders
+SELECT U&"a\000db"
 SELECT 1_000
 SELECT 1_000.5
 SELECT 0x10
