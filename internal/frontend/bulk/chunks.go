@@ -51,7 +51,7 @@ func (s *speculation) startParser(file *fileStager, openChunk chunkOpener) {
 
 // getChangeCount increases whenever a line changes how later ones are read.
 func (f *fileStager) getChangeCount() int {
-	count := f.mapper.times.GetChangeCount() + min(len(f.mapper.template), 1)
+	count := f.mapper.getChangeCount()
 	if reader, isCSV := f.reader.(*csvReader); isCSV {
 		count += reader.numbers.getChangeCount()
 	}

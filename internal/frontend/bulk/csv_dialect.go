@@ -103,7 +103,11 @@ func selectDelimiter(candidates []rune, options *ImportOptions) (rune, error) {
 // mayHaveJoinedLines reports whether record may be several lines of a TSV file without quoting, as databases write it.
 func (r *csvReader) mayHaveJoinedLines(record []string) bool {
 	return r.header.delimiter == '\t' && r.options.Quoting == "" &&
-		slices.ContainsFunc(record, func(text string) bool { return strings.Contains(text, "\n") && strings.Contains(text, "\t") }) && !r.header.isOfExport()
+		slices.ContainsFunc(record, hasTabAndLineEnd) && !r.header.isOfExport()
+}
+
+func hasTabAndLineEnd(text string) bool {
+	return strings.Contains(text, "\n") && strings.Contains(text, "\t")
 }
 
 // quoteMaskingReader applies maskQuotes.

@@ -253,9 +253,9 @@ func (r *csvReader) parseFields(record []string) error {
 		if r.refusesValue[index] && text != "" {
 			return contradictionError{fmt.Errorf("column %d has the value %.64q, but an empty or repeated name; --generate-names imports it as %.64q", index+1, text, r.mapper.names[index])}
 		}
-		fieldType := r.mapper.fieldTypes[index]
+		fieldType, isNumber := r.mapper.fieldTypes[index], false
 		switch {
-		case r.mapper.columns[index].Family == nil:
+		case r.mapper.columns[index].Family == nil || (r.options.HasDecimalComma && slices.Contains(r.mapper.keyIndexes, index)):
 			if r.options.HasDecimalComma && strings.HasSuffix(trimmed, ".000") && decimalCommaPattern.MatchString(trimmed) &&
 				r.mapper.template.hasIntegerColumn(r.mapper.names[index]) {
 				return fmt.Errorf("%.64q may be a fraction or thousands, because --decimal-comma does not apply to the key", trimmed)
@@ -264,10 +264,10 @@ func (r *csvReader) parseFields(record []string) error {
 			text = trimmed
 		case fieldType == schema.TypeText || fieldType == schema.TypeBytea: // It is no number, whatever it resembles.
 		case r.options.HasDecimalComma:
-			if converted, err := r.numbers.convertNumber(trimmed, index, r.line); err != nil {
+			if converted, err := r.numbers.convertNumber(trimmed, index, r.line, fieldType != schema.TypeNull); err != nil {
 				return err
 			} else if converted != trimmed {
-				text = converted
+				text, isNumber = converted, true
 			}
 		case !r.hasWarnedOfComma && strings.Contains(text, ",") && groupedNumberPattern.MatchString(trimmed):
 			r.hasWarnedOfComma = true
@@ -275,7 +275,7 @@ func (r *csvReader) parseFields(record []string) error {
 				"line %d: numbers such as %.64q are stored as written; --decimal-comma converts a decimal comma to a point", r.line, text))
 		}
 		unescaped := unescapeField(text)
-		r.fields[index] = field{text: unescaped, isPresent: text != "", isEscaped: unescaped != text && text[1] == '"'}
+		r.fields[index] = field{text: unescaped, isPresent: text != "", isEscaped: unescaped != text && text[1] == '"', isNumber: isNumber}
 		if content, isEncoded := decodeBytea(text); isEncoded && fieldType == schema.TypeBytea {
 			r.fields[index].text, r.fields[index].isEscaped = content, true
 		}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"regexp"
@@ -16,6 +17,8 @@ var (
 	groupedNumberPattern = regexp.MustCompile(`^[-+]?\d[\d. \x{A0}\x{202F}]*,\d[\d,.]*$`)
 )
 
+const columnTypeAdvice = "give the column the type numeric or text with `regiondb table schema`"
+
 // numberExample is the first number of one notation. Its line is 0 until then.
 type numberExample struct {
 	text string
@@ -28,22 +31,25 @@ func (e *numberExample) setIfFirst(text string, line int) {
 	}
 }
 
+// numberExamples are those of one column. undecided is both a number and an IP address, and dotted is no number.
+type numberExamples struct{ converted, withPoint, dotted, undecided numberExample }
+
 // decimalCommaConverter applies --decimal-comma to one file. Under that flag
 // 4.216 is 4216, so it looks for numbers which show that the flag is wrong.
 type decimalCommaConverter struct {
-	columns []struct{ converted, withPoint, dotted numberExample }
+	columns []numberExamples
 	// hasComma is set once any number has had a decimal comma.
 	hasComma bool
 }
 
 func newDecimalCommaConverter(columnCount int) *decimalCommaConverter {
-	return &decimalCommaConverter{columns: make([]struct{ converted, withPoint, dotted numberExample }, columnCount)}
+	return &decimalCommaConverter{columns: make([]numberExamples, columnCount)}
 }
 
 // getChangeCount counts what the converter has learned.
 func (c *decimalCommaConverter) getChangeCount() (count int) {
 	for _, column := range c.columns {
-		count += min(column.converted.line, 1) + min(column.withPoint.line, 1) + min(column.dotted.line, 1)
+		count += min(column.converted.line, 1) + min(column.withPoint.line, 1) + min(column.dotted.line, 1) + min(column.undecided.line, 1)
 	}
 	if c.hasComma {
 		count++
@@ -51,11 +57,13 @@ func (c *decimalCommaConverter) getChangeCount() (count int) {
 	return count
 }
 
-// convertNumber rewrites 1.234,5 as 1234.5, and returns other text unchanged.
-func (c *decimalCommaConverter) convertNumber(text string, columnIndex, line int) (string, error) {
+// convertNumber rewrites 1.234,5 as 1234.5, and returns other text unchanged. isNumber is set if the schema says that the column has numbers.
+func (c *decimalCommaConverter) convertNumber(text string, columnIndex, line int, isNumber bool) (string, error) {
 	column, converted := &c.columns[columnIndex], text
-	switch {
-	case decimalCommaPattern.MatchString(text) && (strings.Count(text, ".") != 3 || net.ParseIP(text) == nil):
+	switch matchesNumber := decimalCommaPattern.MatchString(text); {
+	case matchesNumber && !isNumber && strings.Count(text, ".") == 3 && net.ParseIP(text) != nil:
+		column.undecided.setIfFirst(text, line)
+	case matchesNumber:
 		converted = strings.Map(convertSeparator, text)
 	case decimalPointPattern.MatchString(text):
 		column.withPoint.setIfFirst(text, line)
@@ -70,9 +78,9 @@ func (c *decimalCommaConverter) convertNumber(text string, columnIndex, line int
 		return "", contradictionError{fmt.Errorf("%.64q in line %d has a decimal point, but --decimal-comma reads %.64q in line %d of the same column as %.64s",
 			column.withPoint.text, column.withPoint.line, column.converted.text, column.converted.line, strings.Map(convertSeparator, column.converted.text))}
 	}
-	if column.converted.line != 0 && column.dotted.line != 0 {
-		return "", contradictionError{fmt.Errorf("%.64q in line %d may be an address, a version or a date, but --decimal-comma reads %.64q in line %d of the same column as a number",
-			column.dotted.text, column.dotted.line, column.converted.text, column.converted.line)}
+	if dotted := cmp.Or(column.dotted, column.undecided); column.converted.line != 0 && dotted.line != 0 {
+		return "", contradictionError{fmt.Errorf("%.64q in line %d may be an address, a version or a date, but --decimal-comma reads %.64q in line %d of the same column as a number; %s",
+			dotted.text, dotted.line, column.converted.text, column.converted.line, columnTypeAdvice)}
 	}
 	return converted, nil
 }
@@ -89,9 +97,12 @@ func convertSeparator(r rune) rune {
 }
 
 // checkWholeFile accepts a column with points, such as version numbers, only
-// beside a column with decimal commas.
+// beside a column with decimal commas. It accepts addresses only if one of them is no number.
 func (c *decimalCommaConverter) checkWholeFile() error {
 	for _, column := range c.columns {
+		if example := column.undecided; example.line != 0 && column.dotted.line == 0 {
+			return fmt.Errorf("line %d: %.64q may be an IP address, or a number under --decimal-comma; %s", example.line, example.text, columnTypeAdvice)
+		}
 		if example := column.withPoint; example.line != 0 && !c.hasComma {
 			return fmt.Errorf("line %d: %.64q has a decimal point and no number has a decimal comma, which contradicts --decimal-comma", example.line, example.text)
 		}

@@ -49,6 +49,8 @@ type ImportOptions struct {
 	KeyTemplate string
 	// Family receives the columns whose names have no family.
 	Family string
+	// AllowsOtherColumns stores the columns that the schema lacks although one of its own has no input.
+	AllowsOtherColumns bool
 	// TimeZone is the zone of times without an offset, which otherwise need a column whose name says UTC.
 	TimeZone string
 	// ShouldForceTimeZone applies TimeZone also to a column whose name has another offset.

@@ -48,8 +48,12 @@ func parseInput(input string, options ImportOptions) (rows, warnings []string, _
 
 // parseSources returns the rows, in input order, and the warnings of an import into the family m.
 func parseSources(options ImportOptions, sources ...Source) (rows, warnings []string, _ error) {
+	return parseSourcesFor(client.TableInfo{Families: []client.Family{{Name: "m"}}}, options, sources...)
+}
+
+func parseSourcesFor(info client.TableInfo, options ImportOptions, sources ...Source) (rows, warnings []string, _ error) {
 	options.ReportWarning = func(message string) { warnings = append(warnings, strings.TrimPrefix(message, "input: ")) }
-	staged := stager{options: options, info: client.TableInfo{Families: []client.Family{{Name: "m"}}}}
+	staged := stager{options: options, info: info}
 	defer staged.rows.ReleaseFile()
 	if err := staged.stageSources(context.Background(), sources); err != nil {
 		return nil, warnings, err

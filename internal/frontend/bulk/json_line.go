@@ -85,7 +85,7 @@ func (p *jsonParser) parseRecord(line *jsonLine) (hasCells bool, _ error) {
 			value = nil
 		}
 		hasCells = hasCells || (name == "cells" && kind == '[')
-		line.names, line.fields = append(line.names, name), append(line.fields, field{text: string(value), isPresent: kind != 'n'})
+		line.names, line.fields = append(line.names, name), append(line.fields, field{text: string(value), isPresent: kind != 'n', isNumber: kind == '0'})
 	}
 	if err == nil {
 		_, err = p.decoder.ReadToken()

@@ -47,6 +47,9 @@ func (t keyTemplate) findColumns(names []string) ([]int, error) {
 			if index < 0 {
 				return nil, fmt.Errorf("column %q is not among %s", column, formatNames(names))
 			}
+			if other := index + 1 + findColumn(names[index+1:], column); other > index && getMatchRank(names[other], column) == getMatchRank(names[index], column) && names[index] != column {
+				return nil, fmt.Errorf("column %q may be %.64q or %.64q; give the exact name", column, names[index], names[other])
+			}
 			indexes = append(indexes, index)
 		}
 	}
@@ -63,14 +66,35 @@ func (t keyTemplate) hasIntegerColumn(name string) bool {
 	})
 }
 
-// findColumn prefers an exact match, and otherwise ignores case, spaces and
-// punctuation. It returns -1 if no name matches.
+// isColumn reports whether the key is the value of the column name, as it is written.
+func (t keyTemplate) isColumn(name string) bool {
+	return slices.Equal(t[0].Columns, []string{name}) && t[0].Literal == "" && t[0].Width == 0 && (len(t) == 1 || (len(t) == 2 && t[1].Literal == ""))
+}
+
+// findColumn returns the index of the first of names with the highest getMatchRank, or -1 if none matches.
 func findColumn(names []string, column string) int {
-	if index := slices.Index(names, column); index >= 0 {
-		return index
+	bestIndex, bestRank := slices.Index(names, column), 0
+	if bestIndex >= 0 {
+		return bestIndex
 	}
-	column = normalizeName(column)
-	return slices.IndexFunc(names, func(name string) bool { return normalizeName(name) == column })
+	for index, name := range names {
+		if rank := getMatchRank(name, column); rank > bestRank {
+			bestIndex, bestRank = index, rank
+		}
+	}
+	return bestIndex
+}
+
+// getMatchRank returns 2 if name is column in any case, 1 if it also differs in spaces and punctuation, and otherwise 0.
+func getMatchRank(name, column string) int {
+	switch {
+	case strings.EqualFold(name, column):
+		return 2
+	case normalizeName(name) == normalizeName(column):
+		return 1
+	default:
+		return 0
+	}
 }
 
 func normalizeName(name string) string {
@@ -95,7 +119,13 @@ func formatNames(names []string) string {
 
 // partValue is the value of a keyPart in one record.
 type partValue struct {
+	// name is that of the columns of a time, and otherwise empty. parserIndex is an index in recordMapper.timeParsers.
+	name        string
+	parserIndex int
+
 	text string
+	// isLater selects the second occurrence of a repeated time.
+	isLater bool
 	// A part that is a time sets time, and any other sets formatted.
 	time      timeparse.Result
 	formatted []byte
@@ -103,8 +133,16 @@ type partValue struct {
 	checkedZone timeparse.ImpliedZone
 }
 
-func (v *partValue) getInstant(isLater bool) time.Time {
-	if isLater {
+// clonePartValues returns values for the same columns.
+func clonePartValues(values []partValue) (cloned []partValue) {
+	for _, value := range values {
+		cloned = append(cloned, partValue{name: value.name, parserIndex: value.parserIndex})
+	}
+	return cloned
+}
+
+func (v *partValue) getInstant() time.Time {
+	if v.isLater {
 		return v.time.Later
 	}
 	return v.time.Earlier
@@ -112,7 +150,7 @@ func (v *partValue) getInstant(isLater bool) time.Time {
 
 // readValues sets one value per part. indexes is the result of findColumns. A part
 // with the same text as in the previous call is not parsed again.
-func (t keyTemplate) readValues(values []partValue, fields []field, indexes []int, times *timeparse.Parser) error {
+func (t keyTemplate) readValues(values []partValue, fields []field, indexes []int, parsers []*timeparse.Parser) error {
 	for partIndex := range t {
 		part, value := &t[partIndex], &values[partIndex]
 		var text string
@@ -133,6 +171,10 @@ func (t keyTemplate) readValues(values []partValue, fields []field, indexes []in
 		if text == value.text {
 			continue
 		}
+		var times *timeparse.Parser
+		if part.TimeUnit > 0 {
+			times = parsers[value.parserIndex]
+		}
 		if err := part.parseValue(value, text, times); err != nil {
 			value.text = ""
 			return part.wrapError(text, err)
@@ -142,16 +184,11 @@ func (t keyTemplate) readValues(values []partValue, fields []field, indexes []in
 }
 
 func (p *keyPart) parseValue(value *partValue, text string, times *timeparse.Parser) (err error) {
-	value.text = text
 	if p.TimeUnit == 0 {
+		value.text = text
 		value.formatted, err = p.appendValue(value.formatted[:0], text)
-	} else {
-		value.time, err = p.parseTime(text, times)
-	}
-	if zone := value.time.Zone; err == nil && zone.IsImplied && zone != value.checkedZone {
-		if err = times.CheckImpliedZone(strings.Join(p.Columns, "+"), zone); err == nil {
-			value.checkedZone = zone
-		}
+	} else if err = value.parseTime(text, p.TimeUnit, times); err == nil && value.time.Earlier.Unix() < 0 {
+		err = errors.New("is before 1970")
 	}
 	return err
 }
@@ -160,20 +197,24 @@ func (p *keyPart) wrapError(text string, err error) error {
 	return fmt.Errorf("%s %.64q %w", strings.Join(p.Columns, "+"), text, err)
 }
 
-func (p *keyPart) parseTime(text string, times *timeparse.Parser) (timeparse.Result, error) {
-	parsed, err := times.ParseTime(text)
-	switch {
-	case err != nil:
-	case parsed.Earlier.Unix() < 0:
-		err = errors.New("is before 1970")
-	case parsed.Earlier.Nanosecond()%int(p.TimeUnit) != 0: // Truncation could give two rows one key.
-		err = fmt.Errorf("is more precise than the unit of %v", p.TimeUnit)
+func (v *partValue) parseTime(text string, unit time.Duration, times *timeparse.Parser) (err error) {
+	v.text = text
+	if v.time, err = times.ParseTime(text); err != nil {
+		return err
 	}
-	return parsed, err
+	if v.time.Earlier.Nanosecond()%int(unit) != 0 { // Truncation could give two rows one key.
+		return fmt.Errorf("is more precise than the unit of %v", unit)
+	}
+	if zone := v.time.Zone; zone.IsImplied && zone != v.checkedZone {
+		if err = times.CheckImpliedZone(v.name, zone); err == nil {
+			v.checkedZone = zone
+		}
+	}
+	return err
 }
 
-// appendKey appends the key of values. isLater selects the second occurrence of a repeated time.
-func (t keyTemplate) appendKey(key []byte, values []partValue, isLater bool) (_ []byte, err error) {
+// appendKey appends the key of values.
+func (t keyTemplate) appendKey(key []byte, values []partValue) (_ []byte, err error) {
 	for index := range t {
 		part := &t[index]
 		key = append(key, part.Literal...)
@@ -181,7 +222,7 @@ func (t keyTemplate) appendKey(key []byte, values []partValue, isLater bool) (_ 
 			key = append(key, values[index].formatted...)
 			continue
 		}
-		unitCount := values[index].getInstant(isLater).UnixMilli() / part.TimeUnit.Milliseconds()
+		unitCount := values[index].getInstant().UnixMilli() / part.TimeUnit.Milliseconds()
 		start := len(key)
 		if key = strconv.AppendInt(key, unitCount, 10); len(key)-start == part.Width {
 			continue

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 const (
@@ -38,6 +39,7 @@ type parquetSource struct {
 	file, widened *parquet.File
 	names         []string
 	formatters    []valueFormatter
+	isDecimal     []bool
 	// timestampUnit is 0 unless each row is one cell, as in an export.
 	timestampUnit                       time.Duration
 	shouldIgnoreMismatch, isTypedExport bool
@@ -68,7 +70,8 @@ func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) err
 		if source.file, err = openParquetFile(copied, sizeBytes); err != nil {
 			return err
 		}
-		if schemaErr = source.readSchema(!options.hasKeyOrTimestampColumn()); schemaErr != nil {
+		_, source.isTypedExport = source.file.Lookup(typedExportKey)
+		if schemaErr = source.readSchema(!options.hasKeyOrTimestampColumn() && !source.isTypedExport, f.mapper.schema); schemaErr != nil {
 			return nil
 		}
 		if source.file, err = repairEmptyPages(source.file, copied); err != nil {
@@ -80,7 +83,7 @@ func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) err
 	if err := cmp.Or(schemaErr, err); err != nil {
 		return err
 	}
-	if _, source.isTypedExport = source.file.Lookup(typedExportKey); source.timestampUnit == 0 {
+	if source.timestampUnit == 0 {
 		if err := f.mapper.setNames(source.names); err != nil {
 			return err
 		}
@@ -99,7 +102,7 @@ func callParquet(call func() error) (err error) {
 	return call()
 }
 
-func (s *parquetSource) readSchema(mayBeExport bool) error {
+func (s *parquetSource) readSchema(mayBeExport bool, tableSchema *schema.Schema) error {
 	columns := s.file.Root().Columns()
 	if len(columns) == 0 {
 		return errors.New("the Parquet file has no columns")
@@ -114,6 +117,8 @@ func (s *parquetSource) readSchema(mayBeExport bool) error {
 				column.Name(), cmp.Or(element.LogicalType.String(), fmt.Sprintf("with converted_type %d", element.ConvertedType.V)), element.Type.V)
 		}
 		s.names, s.formatters = append(s.names, column.Name()), append(s.formatters, formatter)
+		_, isDecimal := cmp.Or(column.Type().LogicalType(), &format.LogicalType{}).Value.(*format.DecimalType)
+		s.isDecimal = append(s.isDecimal, isDecimal)
 	}
 	if err := checkColumnChunks(s.file.Metadata(), s.names); err != nil {
 		return err
@@ -125,6 +130,9 @@ func (s *parquetSource) readSchema(mayBeExport bool) error {
 	}
 	if !mayBeExport || !slices.Equal(s.names, slices.Concat(parquetCellSchema.Columns()...)) {
 		return nil
+	}
+	if tableSchema != nil && !slices.ContainsFunc(s.names, func(name string) bool { return tableSchema.FindColumn(name) < 0 }) && columns[qualifierIndex].Type().LogicalType() != nil {
+		return fmt.Errorf("the columns %s may be those of a raw export or of the schema; pass --key '%s' if they are the schema's, or make qualifier binary", formatNames(s.names), tableSchema.Definition.Key)
 	}
 	timestampType := columns[timestampIndex].Type()
 	logical, isTimestamp := cmp.Or(timestampType.LogicalType(), &format.LogicalType{}).Value.(*format.TimestampType)
@@ -225,7 +233,7 @@ func (r *parquetReader) readRow() (result client.Row, line int, err error) {
 	if r.source.timestampUnit == 0 {
 		r.fields = r.fields[:0]
 		for index := range r.source.names {
-			r.fields = append(r.fields, field{text: string(r.formatValue(index)), isPresent: !r.values[index].IsNull()})
+			r.fields = append(r.fields, field{text: string(r.formatValue(index)), isPresent: !r.values[index].IsNull(), isNumber: r.source.isDecimal[index]})
 		}
 		r.skipLine()
 		if r.source.isTypedExport { // It has no line of totals.

@@ -175,12 +175,22 @@ func appendPhysicalValue(buffer []byte, value parquet.Value) []byte {
 	case parquet.Int64:
 		return strconv.AppendInt(buffer, value.Int64(), 10)
 	case parquet.Float:
-		return jsontext.AppendFloat(buffer, float64(value.Float()), 32)
+		return appendFloat(buffer, float64(value.Float()), 32)
 	case parquet.Double:
-		return jsontext.AppendFloat(buffer, value.Double(), 64)
+		return appendFloat(buffer, value.Double(), 64)
 	default:
 		return append(buffer, value.ByteArray()...)
 	}
+}
+
+// appendFloat appends the shortest text that identifies number, but every digit of an integer that is written
+// without an exponent. Padded with zeros, the shortest text would be another integer.
+func appendFloat(buffer []byte, number float64, bitCount int) []byte {
+	const minInexactInteger, minWithExponent = 1 << 24, 1e21
+	if magnitude := math.Abs(number); magnitude >= minInexactInteger && magnitude < minWithExponent && number == math.Trunc(number) {
+		return strconv.AppendFloat(buffer, number, 'f', 0, 64)
+	}
+	return jsontext.AppendFloat(buffer, number, bitCount)
 }
 
 // appendDecimal appends exactly scale digits after the point.

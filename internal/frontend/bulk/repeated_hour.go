@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -20,32 +21,39 @@ const (
 
 const ambiguousTimeAdvice = "add its UTC offset, or pass --ambiguous-time earlier or later"
 
-// transitionLine describes a line whose local time is near a transition.
+// transitionLine describes a line with a local time near a transition.
 type transitionLine struct {
 	// series is the transition and the row key without its time. It is empty
 	// for any other line.
 	series []byte
-	// wallClock is the local time in microseconds, read as if it were UTC.
+	seriesLine
+}
+
+// seriesLine is a transitionLine without its series.
+type seriesLine struct {
+	origin spool.Origin
+	// wallClock is the first time in microseconds, read as if it were UTC, or 0 unless it is local and near the transition.
 	wallClock int64
 	// phase is -1 before the repeated interval, 0 in it and 1 after it.
-	phase int
+	phase int64
 	// edge is -1 or 1 for the end of an interval at the first or the last time of the repeated interval, and otherwise 0.
-	edge int
-	// laterRow is, in phase 0, the row if the line is the second occurrence of its time.
-	laterRow client.Row
-}
-
-func (l *transitionLine) isRepeated() bool { return len(l.series) > 0 && l.phase == 0 }
-
-// seriesLine is a transitionLine as the spool returns it.
-type seriesLine struct {
-	origin                 spool.Origin
-	wallClock, phase, edge int64
-	// records holds, in phase 0, the records of the first and the second occurrence.
+	edge int64
+	// times has the first time, and then the others that are near it.
+	times []seriesTime
+	// records is empty unless a time is repeated. It then holds a record for each choice of occurrences,
+	// whose index has bit N set if it has the later occurrence of the Nth repeated time.
 	records []byte
-	// occurrence is AmbiguousTimeEarlier or AmbiguousTimeLater once the order has decided it.
+	// occurrence is AmbiguousTimeEarlier or AmbiguousTimeLater once the order has decided the first time.
 	occurrence string
 }
+
+// seriesTime is the time in one column of a seriesLine, in microseconds.
+type seriesTime struct {
+	name           string
+	earlier, later int64
+}
+
+func (t *seriesTime) isRepeated() bool { return t.earlier != t.later }
 
 // repeatedHourResolver decides which occurrence of a repeated local time each
 // line of one file means. A spool groups the lines by series, so any number of
@@ -56,13 +64,15 @@ type repeatedHourResolver struct {
 	ambiguousTime string
 }
 
-func (r *repeatedHourResolver) addLine(line *transitionLine, earlierRow client.Row, from spool.Origin) error {
+func (r *repeatedHourResolver) addLine(line *transitionLine, from spool.Origin) error {
 	r.record = row.AppendBytes(r.record[:0], line.series)
-	r.record = binary.AppendUvarint(binary.AppendUvarint(r.record, uint64(line.wallClock)), uint64(line.phase+1))
-	r.record = binary.AppendUvarint(r.record, uint64(line.edge+1))
-	if line.isRepeated() {
-		r.record = spool.AppendRecord(spool.AppendRecord(r.record, earlierRow.Key, earlierRow.Cells), line.laterRow.Key, line.laterRow.Cells)
+	for _, number := range []int64{line.wallClock, line.phase + 1, line.edge + 1, int64(len(line.times))} {
+		r.record = binary.AppendUvarint(r.record, uint64(number))
 	}
+	for _, parsed := range line.times {
+		r.record = binary.AppendUvarint(binary.AppendUvarint(row.AppendBytes(r.record, []byte(parsed.name)), uint64(parsed.earlier)), uint64(parsed.later-parsed.earlier))
+	}
+	r.record = append(r.record, line.records...)
 	return r.lines.AddRecord(r.record, from)
 }
 
@@ -73,56 +83,153 @@ func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, spool.Ori
 	err := r.lines.VisitRange(client.Range{}, func(record []byte, from spool.Origin) error {
 		decoder := row.NewDecoder(record)
 		if next := decoder.ReadBytes(); !bytes.Equal(next, series) {
-			if err := r.resolveSeries(lines, acceptRow, rejectLine); err != nil {
+			if err := r.resolveSeries(series, lines, acceptRow, rejectLine); err != nil {
 				return err
 			}
 			series, lines = append(series[:0], next...), lines[:0]
 		}
 		wallClock, phase, edge := int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())-1, int64(decoder.ReadUvarint())-1
+		times := make([]seriesTime, decoder.ReadCount())
+		for index := range times {
+			name, earlier := string(decoder.ReadBytes()), int64(decoder.ReadUvarint())
+			times[index] = seriesTime{name, earlier, earlier + int64(decoder.ReadUvarint())}
+		}
 		records, err := decoder.GetRest("spooled line")
-		lines = append(lines, seriesLine{origin: from, wallClock: wallClock, phase: phase, edge: edge, records: bytes.Clone(records)})
+		lines = append(lines, seriesLine{origin: from, wallClock: wallClock, phase: phase, edge: edge, times: times, records: bytes.Clone(records)})
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return r.resolveSeries(lines, acceptRow, rejectLine)
+	return r.resolveSeries(series, lines, acceptRow, rejectLine)
 }
 
-func (r *repeatedHourResolver) resolveSeries(lines []seriesLine, acceptRow func(client.Row, spool.Origin) error, rejectLine func(error) error) error {
+func (r *repeatedHourResolver) resolveSeries(series []byte, lines []seriesLine, acceptRow func(client.Row, spool.Origin) error, rejectLine func(error) error) error {
 	excludeSingleEdge(lines)
 	if !decideByRestart(lines) {
 		decideByPairs(lines)
 	}
+	isRetransmission := mayBeRetransmission(lines)
+	for index := range lines {
+		if line := &lines[index]; line.phase != 0 {
+			line.occurrence = selectOccurrence(line.phase > 0)
+		} else if line.occurrence == "" || isRetransmission {
+			line.occurrence = r.ambiguousTime
+		}
+	}
 	var decoded client.Row
+	transitionSeconds, _ := binary.Varint(series)
+	distances := measureDistances(lines, transitionSeconds*1e6)
 	for index := range lines {
 		line := &lines[index]
 		if len(line.records) == 0 {
 			continue
 		}
-		if line.phase != 0 {
-			line.occurrence = selectOccurrence(line.phase > 0)
-		}
-		laterRecord, err := spool.DecodeRecord(line.records, &decoded)
-		occurrence := cmp.Or(line.occurrence, r.ambiguousTime)
-		if err == nil && occurrence == AmbiguousTimeLater {
-			_, err = spool.DecodeRecord(laterRecord, &decoded)
+		recordIndex, cause := r.selectRecord(line, distances)
+		var err error
+		for records := line.records; recordIndex >= 0 && err == nil; recordIndex-- {
+			records, err = spool.DecodeRecord(records, &decoded)
 		}
 		switch {
 		case err != nil:
-		case occurrence != "" || len(decoded.Cells) == 0:
+		case cause == nil || len(decoded.Cells) == 0:
 			err = acceptRow(decoded, line.origin)
 		default:
-			err = rejectLine(&lineError{line.origin.GetLine(), fmt.Errorf(
-				"local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; "+
-					"pass --interval-end if times are the ends of intervals, or else %s",
-				time.UnixMicro(line.wallClock).UTC().Format(time.DateTime), ambiguousTimeAdvice)})
+			err = rejectLine(&lineError{line.origin.GetLine(), cause})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mayBeRetransmission reports whether each line of the later occurrence equals one of the earlier,
+// while no line after the repeated interval shows that the series has reached the later occurrence.
+func mayBeRetransmission(lines []seriesLine) bool {
+	if slices.ContainsFunc(lines, func(line seriesLine) bool { return line.phase > 0 }) {
+		return false
+	}
+	earlierRecords := map[string]bool{}
+	for _, line := range lines {
+		if line.occurrence == AmbiguousTimeEarlier {
+			earlierRecords[string(line.records)] = true
+		}
+	}
+	return !slices.ContainsFunc(lines, func(line seriesLine) bool {
+		return line.occurrence == AmbiguousTimeLater && !earlierRecords[string(line.records)]
+	})
+}
+
+// columnDistances describes the times of one column of a series, relative to the first times of their lines.
+type columnDistances struct {
+	// candidates are the distances that every line can have.
+	candidates []int64
+	// These are set if a line in which the column's time is repeated has its first time on that side.
+	isBeforeTransition, isAfterTransition bool
+}
+
+func (l *seriesLine) getFirstInstant() int64 {
+	if l.occurrence == AmbiguousTimeLater {
+		return l.times[0].later
+	}
+	return l.times[0].earlier
+}
+
+// measureDistances describes each column of times but the first, by name.
+func measureDistances(lines []seriesLine, transition int64) (columns map[string]columnDistances) {
+	for _, line := range lines {
+		for _, other := range line.times[1:] {
+			if line.occurrence == "" {
+				break
+			} else if columns == nil {
+				columns = map[string]columnDistances{}
+			}
+			column, isKnown := columns[other.name]
+			first := line.getFirstInstant()
+			possible := []int64{other.earlier - first, other.later - first}
+			if !isKnown {
+				column.candidates = slices.Compact(slices.Clone(possible))
+			}
+			column.candidates = slices.DeleteFunc(column.candidates, func(distance int64) bool { return !slices.Contains(possible, distance) })
+			if other.isRepeated() {
+				column.isBeforeTransition, column.isAfterTransition = column.isBeforeTransition || first < transition, column.isAfterTransition || first >= transition
+			}
+			columns[other.name] = column
+		}
+	}
+	return columns
+}
+
+// selectRecord returns an index in line.records. A time other than the first is decided if exactly one
+// distance from the first fits all lines of the series, as the length of an interval does.
+func (r *repeatedHourResolver) selectRecord(line *seriesLine, distances map[string]columnDistances) (recordIndex int, _ error) {
+	if line.occurrence == "" {
+		return 0, fmt.Errorf("local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; "+
+			"pass --interval-end if times are the ends of intervals, or else %s", time.UnixMicro(line.wallClock).UTC().Format(time.DateTime), ambiguousTimeAdvice)
+	}
+	bit := 1
+	for index, parsed := range line.times {
+		if !parsed.isRepeated() {
+			continue
+		}
+		column, occurrence := distances[parsed.name], r.ambiguousTime
+		switch {
+		case index == 0:
+			occurrence = line.occurrence
+		case len(column.candidates) == 1:
+			occurrence = selectOccurrence(line.getFirstInstant()+column.candidates[0] == parsed.later)
+		case column.isBeforeTransition && column.isAfterTransition:
+			return 0, fmt.Errorf("the local time of %s occurs twice, in lines from before and after the clock change, and has no constant distance from %s; add its UTC offset", parsed.name, line.times[0].name)
+		case occurrence == "":
+			return 0, fmt.Errorf("the local time of %s occurs twice, and its distance from %s in other lines does not show which is meant; %s", parsed.name, line.times[0].name, ambiguousTimeAdvice)
+		}
+		if occurrence == AmbiguousTimeLater {
+			recordIndex += bit
+		}
+		bit *= 2
+	}
+	return recordIndex, nil
 }
 
 // excludeSingleEdge finds which edge of the repeated interval a series of interval ends repeats. Some

@@ -72,7 +72,7 @@ func (s *stager) stageFile(ctx context.Context, content io.Reader, options *Impo
 	default:
 		err = file.stageText(buffered, options)
 	}
-	if err := cmp.Or(err, mapper.times.CheckWholeFile()); err != nil {
+	if err := cmp.Or(err, mapper.checkWholeFile()); err != nil {
 		return err
 	}
 	return file.resolver.resolveLines(s.acceptRow, file.rejectLine)
@@ -161,7 +161,7 @@ func (f *fileStager) stageLine() error {
 	}
 	from := spool.NewOrigin(f.fileIndex, line)
 	if len(transition.series) > 0 { // A line without values also orders its series.
-		if err := f.resolver.addLine(transition, next, from); err != nil || transition.isRepeated() {
+		if err := f.resolver.addLine(transition, from); err != nil || len(transition.records) > 0 {
 			return err
 		}
 	}

@@ -22,9 +22,9 @@ func isTotalsLabel(text string) bool {
 // checkTotalsLabel applies ImportOptions.OnTotals to the line that has label, unless that is empty.
 func (m *recordMapper) checkTotalsLabel(label string, line int) error {
 	switch {
-	case label == "" || m.onTotals == PolicyImport:
+	case label == "" || m.options.OnTotals == PolicyImport:
 		return nil
-	case m.onTotals == PolicySkip:
+	case m.options.OnTotals == PolicySkip:
 		m.reportWarning(fmt.Sprintf("line %d begins with %q, and is not imported", line, label))
 		return errSkippedTotals
 	default:

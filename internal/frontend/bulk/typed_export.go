@@ -29,7 +29,7 @@ type typedLayout struct {
 func (e *exporter) planTypedExport(info client.TableInfo) (*typedLayout, error) {
 	selection := &e.Selection
 	tableSchema, err := schema.Decode(info.Attributes[schema.Attribute])
-	if e.IsRaw || e.Format != FormatParquet && !e.Format.isDelimited() || selection.MaxVersions > 1 || selection.KeysOnly || !selection.TimeRange.IsUnbounded() {
+	if e.IsRaw || e.Format != FormatParquet && !e.Format.isDelimited() || selection.MaxVersions > 0 || selection.KeysOnly || !selection.TimeRange.IsUnbounded() {
 		return nil, nil
 	} else if tableSchema == nil {
 		return nil, err
@@ -106,9 +106,21 @@ func (e *typedEncoder) encodeRow(part client.Row) error {
 			e.warnOfOtherCell(string(e.name))
 		} else if e.values[index], fits = e.schema.Columns[index].DecodeCell(cell.Value); !fits {
 			return fmt.Errorf("%w; correct it, or export with --raw", e.schema.Columns[index].NewCellError(part.Key, cell.Value))
+		} else if e.values[index].Type == schema.TypeNumeric && !fitsWithoutExponent(e.values[index], cell.Value) {
+			e.values[index] = schema.NewText(string(cell.Value))
 		}
 	}
 	return nil
+}
+
+// fitsWithoutExponent reports whether the text of value, which was decoded from stored, is a valid numeric too.
+func fitsWithoutExponent(value schema.Value, stored []byte) bool {
+	const maxSafeBytes = 40
+	if len(stored) <= maxSafeBytes && bytes.IndexByte(stored, 'e') < 0 && bytes.IndexByte(stored, 'E') < 0 {
+		return true
+	}
+	_, fits := schema.ParseNumeric([]byte(value.String()))
+	return fits
 }
 
 func (e *typedEncoder) writeBatch() error {
@@ -149,8 +161,8 @@ func (w *typedCSVWriter) addRecord(key []byte, values []schema.Value) error {
 		switch value := values[index]; {
 		case value.Type != schema.TypeText && value.Type != schema.TypeBytea:
 			w.record[position] = value.String()
-		case isTotalsLabel(value.GetText()), value.Type == schema.TypeBytea && strings.HasPrefix(value.GetText(), `\x`):
-			// Import takes no escaped field for a label, or for hexadecimal digits.
+		case isTotalsLabel(value.GetText()), value.Type == schema.TypeBytea && strings.HasPrefix(value.GetText(), `\x`), w.writer.Comma == '\t' && hasTabAndLineEnd(value.GetText()):
+			// Import takes no escaped field for a label, for hexadecimal digits, or for several lines.
 			w.record[position] = quoteField(value.GetText())
 		default:
 			w.record[position] = EscapeField(value.GetText())

@@ -3,7 +3,6 @@ package bulk
 import (
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -14,14 +13,22 @@ import (
 // typedMapper is the part of a recordMapper that applies the table's schema.
 type typedMapper struct {
 	// schema is nil for a table without one.
-	schema *schema.Schema
-	// schemaTemplate is the schema's key, unless the user gave another. usesSchemaKey is set while it is the template.
+	schema         *schema.Schema
 	schemaTemplate keyTemplate
-	usesSchemaKey  bool
-	// cellColumns lists the columns outside the key by qualifier.
-	cellColumns map[string][]*schema.Column
-	// typedColumns has, for each field, nil or the column whose name it has.
+	// These have indexes of the schema's columns: by name, by name in lower case, and by qualifier.
+	columnIndexes                   map[string]int
+	foldedIndexes, qualifierIndexes map[string][]int
+	coverage                        columnCoverage
+
+	// isStoredForm is set for the names of a raw export, whose values are the stored bytes.
+	isStoredForm bool
+	// mayHaveOtherKeys is set if the input can be meant to have keys that the schema skips.
+	mayHaveOtherKeys bool
+	// schemaParts has, for each part of the template, nil or the part of the schema's key that it is.
+	schemaParts []*schema.KeyPart
+	// typedColumns has, for each field, nil or the column of its cell. isOther is set if it may be a misnamed column.
 	typedColumns []*schema.Column
+	isOther      []bool
 	// fieldTypes has the type of each field's column, in the key too, or TypeNull.
 	fieldTypes []schema.Type
 	keyValues  []schema.Value
@@ -31,63 +38,29 @@ func (m *recordMapper) loadSchema(info client.TableInfo) (err error) {
 	if m.schema, err = schema.Decode(info.Attributes[schema.Attribute]); m.schema == nil {
 		return err
 	}
-	m.cellColumns, m.keyValues = map[string][]*schema.Column{}, make([]schema.Value, len(m.schema.Columns))
-	for index := range m.schema.Columns {
-		if column := &m.schema.Columns[index]; column.KeyIndex < 0 {
-			m.cellColumns[string(column.Cell.Qualifier)] = append(m.cellColumns[string(column.Cell.Qualifier)], column)
+	m.columnIndexes, m.foldedIndexes, m.qualifierIndexes = map[string]int{}, map[string][]int{}, map[string][]int{}
+	m.keyValues, m.coverage.hasInput, m.mayHaveOtherKeys = make([]schema.Value, len(m.schema.Columns)), make([]bool, len(m.schema.Columns)), true
+	for index, column := range m.schema.Columns {
+		folded, qualifier := strings.ToLower(column.Name), string(column.Cell.Qualifier)
+		m.columnIndexes[column.Name], m.foldedIndexes[folded] = index, append(m.foldedIndexes[folded], index)
+		if column.KeyIndex < 0 {
+			m.qualifierIndexes[qualifier] = append(m.qualifierIndexes[qualifier], index)
 		}
 	}
-	if m.template == nil {
-		m.template, err = parseKeyTemplate(m.schema.Definition.Key)
-		m.schemaTemplate = m.template
+	if m.schemaTemplate, err = parseKeyTemplate(m.schema.Definition.Key); m.template == nil {
+		m.template = m.schemaTemplate
 	}
 	return err
 }
 
-// selectTemplate returns the template for records with names. One that lacks the parts of the schema's key may have the whole key.
-func (m *recordMapper) selectTemplate(names []string) (_ keyTemplate, isSchemaKey bool) {
-	if m.schemaTemplate == nil {
-		return m.template, false
-	}
-	if _, err := m.schemaTemplate.joinColumns(names).findColumns(names); err != nil && findDefaultKeyColumn(names) >= 0 && !m.schemaTemplate.hasColumn(names[findDefaultKeyColumn(names)]) {
-		return keyTemplate{{Columns: []string{names[findDefaultKeyColumn(names)]}}}, false
-	}
-	return m.schemaTemplate, true
-}
-
-// findTypedColumn returns the column outside the key that a field's name stands for, or nil.
-func (m *recordMapper) findTypedColumn(name string) *schema.Column {
-	if m.schema == nil {
-		return nil
-	}
-	index := m.schema.FindColumn(name)
-	if normalized := normalizeName(name); index < 0 {
-		index = slices.IndexFunc(m.schema.Columns, func(column schema.Column) bool { return normalizeName(column.Name) == normalized })
-	}
-	if index < 0 || m.schema.Columns[index].KeyIndex >= 0 {
-		return nil
-	}
-	return &m.schema.Columns[index]
-}
-
-// findCellColumn returns the column that is stored in a cell, or nil.
-func (m *recordMapper) findCellColumn(family, qualifier []byte) *schema.Column {
-	for _, column := range m.cellColumns[string(qualifier)] {
-		if string(column.Cell.Family) == string(family) {
-			return column
+// findCellIndex returns the index of the schema's column that is stored in a cell, or -1.
+func (m *recordMapper) findCellIndex(family, qualifier []byte) int {
+	for _, index := range m.qualifierIndexes[string(qualifier)] {
+		if string(m.schema.Columns[index].Cell.Family) == string(family) {
+			return index
 		}
 	}
-	return nil
-}
-
-func (m *recordMapper) findFieldType(index int, name string) schema.Type {
-	if m.typedColumns[index] != nil {
-		return m.typedColumns[index].Type
-	}
-	if partIndex := slices.Index(m.keyIndexes, index); m.usesSchemaKey && partIndex >= 0 && len(m.keyIndexes) == len(m.schema.KeyParts) && name != keyColumnName {
-		return m.schema.Columns[m.schema.KeyParts[partIndex].Column].Type
-	}
-	return schema.TypeNull
+	return -1
 }
 
 // decodeBytea reads \x and hexadecimal digits, as PostgreSQL and the sql command write a bytea.
@@ -100,42 +73,62 @@ func decodeBytea(text string) (content string, isEncoded bool) {
 	return string(decoded), err == nil
 }
 
-// appendTypedValue appends the stored bytes of a field. It converts only a binary column, and a time or an integer that the schema would not read.
-func (m *recordMapper) appendTypedValue(buffer []byte, column *schema.Column, text string) ([]byte, error) {
-	if column != nil && column.Type == schema.TypeBigint {
-		// Pandas writes 12.0 in a column with a missing value. 12.000 may be thousands.
-		text = strings.TrimSuffix(text, ".0")
+// trimZeroFraction returns 12 for 12.0, as pandas and Spark write integers. It keeps 12.000 if that may be thousands.
+func trimZeroFraction(value *field) string {
+	whole, fraction, _ := strings.Cut(value.text, ".")
+	if fraction == "" || strings.Trim(fraction, "0") != "" || (len(fraction) == 3 && !value.isNumber) {
+		return value.text
 	}
-	if column == nil || !column.IsBinary && column.Type != schema.TypeTimestamp {
+	return whole
+}
+
+// appendTypedValue appends the stored bytes of the field at index. It converts only a binary column, and an integer that the
+// schema would not read. For a time that the schema would not read, it appends nothing, and adds it to lineTimes.
+func (m *recordMapper) appendTypedValue(buffer []byte, index int, input *field) ([]byte, error) {
+	const binaryBytes = 8
+	column, text := m.typedColumns[index], input.text
+	if column == nil || (column.IsBinary && input.isEscaped && len(text) == binaryBytes) {
+		return append(buffer, text...), nil
+	}
+	if column.Type == schema.TypeBigint {
+		text = trimZeroFraction(input)
+	}
+	if !column.IsBinary && column.Type != schema.TypeTimestamp {
 		return append(buffer, text...), nil
 	}
 	asText := schema.Column{Type: column.Type}
 	value, fits := asText.DecodeCell([]byte(text))
-	switch {
-	case fits && !column.IsBinary:
-		return append(buffer, text...), nil
-	case !fits && column.Type != schema.TypeTimestamp:
-		return nil, fmt.Errorf("%s %.64q is not %s", column.Name, text, asText.DescribeCell())
-	case !fits:
-		part := keyPart{Columns: []string{column.Name}, TimeUnit: time.Microsecond}
-		var parsed partValue
-		err := part.parseValue(&parsed, strings.TrimSpace(text), m.times)
-		if err == nil && parsed.time.IsRepeated() && m.ambiguousTime == "" {
-			err = fmt.Errorf("occurs twice; %s", ambiguousTimeAdvice)
+	if !fits && column.Type == schema.TypeTimestamp {
+		parsed := &m.cellValues[index]
+		err := parsed.parseTime(strings.TrimSpace(text), time.Microsecond, m.timeParsers[parsed.parserIndex])
+		if !m.isStoredForm || len(input.text) != binaryBytes {
+			if err != nil {
+				return nil, fmt.Errorf("%s %.64q %w", column.Name, text, err)
+			}
+			m.lineTimes = append(m.lineTimes, lineTime{parsed, len(m.result.Cells), column})
+			return buffer, nil
 		}
-		if err != nil {
-			return nil, part.wrapError(text, err)
-		}
-		value = schema.NewTimestamp(parsed.getInstant(m.ambiguousTime == AmbiguousTimeLater).UnixMicro())
+		fits = err == nil
 	}
-	return column.AppendCell(buffer, value), nil
+	switch mayBeBytes := m.isStoredForm && len(input.text) == binaryBytes; {
+	case mayBeBytes && fits:
+		return nil, fmt.Errorf("%.64q may be text, or the %d stored bytes of the binary column %q; give the column that name if it is text, or else export JSON Lines", input.text, binaryBytes, column.Name)
+	case mayBeBytes, fits && !column.IsBinary:
+		return append(buffer, input.text...), nil
+	case !fits:
+		return nil, fmt.Errorf("%s %.64q is not %s", column.Name, text, asText.DescribeCell())
+	default:
+		return column.AppendCell(buffer, value), nil
+	}
 }
 
 // checkSeparators refuses a key part that the schema would end earlier than its field.
 func (m *recordMapper) checkSeparators() error {
-	for index := 0; m.usesSchemaKey && index < len(m.schema.KeyParts)-1; index++ {
-		part, text := &m.schema.KeyParts[index], m.partValues[index].text
-		if part.Width == 0 && strings.Index(text+part.Separator, part.Separator) < len(text) {
+	for index, part := range m.schemaParts {
+		if part == nil || part.Width > 0 || part == &m.schema.KeyParts[len(m.schema.KeyParts)-1] {
+			continue
+		}
+		if text := m.partValues[index].text; m.template[index].Width == 0 && strings.Index(text+part.Separator, part.Separator) < len(text) {
 			return fmt.Errorf("%s %.64q has the separator %q of the schema's key", m.schema.Columns[part.Column].Name, text, part.Separator)
 		}
 	}
@@ -148,14 +141,15 @@ func (m *recordMapper) checkTypes(next client.Row) error {
 		return nil
 	}
 	if !m.schema.DecodeKey(next.Key, m.keyValues) {
-		if m.schema.Definition.SkipsOtherKeys && !m.usesSchemaKey {
+		if m.schema.Definition.SkipsOtherKeys && m.mayHaveOtherKeys {
 			return nil
 		}
 		return fmt.Errorf("key %.64q does not fit the schema's key %s", next.Key, m.schema.Definition.Key)
 	}
 	for index := range next.Cells {
 		cell := &next.Cells[index]
-		if column := m.findCellColumn(cell.Family, cell.Qualifier); column != nil {
+		if columnIndex := m.findCellIndex(cell.Family, cell.Qualifier); columnIndex >= 0 {
+			column := &m.schema.Columns[columnIndex]
 			if _, fits := column.DecodeCell(cell.Value); !fits {
 				return column.NewCellError(next.Key, cell.Value)
 			}

@@ -169,7 +169,7 @@ func convertToParquet(value schema.Value, decimal decimalType) (_ parquet.Value,
 		return parquet.ByteArrayValue([]byte(value.GetText())), true
 	case decimal.precision == 0:
 		return parquet.ByteArrayValue([]byte(value.String())), true
-	case value.GetScale() > decimal.scale:
+	case value.Type != schema.TypeNumeric || value.GetScale() > decimal.scale:
 		return parquet.Value{}, false
 	case decimal.precision == shortDecimalDigits:
 		coefficient, fits := value.GetCoefficient(decimal.scale)

@@ -25,6 +25,7 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	options, flags := &bulk.ImportOptions{}, command.Flags()
 	flags.StringVar(&options.KeyTemplate, "key", "", "`TEMPLATE` of the row key (default that of the schema, or the column key, row_key or id)")
 	flags.StringVar(&options.Family, "family", "", "`FAMILY` of the columns not named FAMILY:QUALIFIER (default the table's only one)")
+	flags.BoolVar(&options.AllowsOtherColumns, "allow-other-columns", false, "store columns that the schema lacks as cells, although a column of the schema has no input")
 	flags.Var(&options.Format, "format", "format of the input (default by file name, else by content)")
 	flags.StringSliceVar(&options.ColumnNames, "columns", nil, "column `NAMES` of a CSV file that has no header")
 	flags.StringVar(&options.Delimiter, "delimiter", "", "`CHARACTER` between CSV fields: a comma, a semicolon, | or tab (default detected)")

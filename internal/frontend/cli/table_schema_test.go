@@ -34,7 +34,7 @@ func checkSchemaCommands(t *testing.T) {
 	require.Contains(t, definition, `"family":"m"`)
 	requireFailure(t, "table alter typed --drop-family m --yes", `needs the family "m"`)
 
-	input := strings.NewReplacer("Total kWh", "total_kwh", "2025-10-26T07:00:00.5Z", "2025-10-26 08:00:00.5", ",7,", ",7.0,").Replace(typedHeader + typedRows)
+	input := strings.NewReplacer("Total kWh", "TOTAL KWH", "2025-10-26T07:00:00.5Z", "2025-10-26 08:00:00.5", ",7,", ",7.0,").Replace(typedHeader + typedRows)
 	requireSuccess(t, "import typed --time-zone Europe/Berlin "+writeTemporaryFile(t, input))
 	require.Equal(t, typedHeader+typedRows, requireSuccess(t, "export typed --format csv"))
 	for line, expectedMessage := range map[string]string{

@@ -73,7 +73,7 @@ func (t *Result) FindTransition() (transition time.Time, phase int) {
 // wallClock shows in UTC, and its zone has abbreviation, unless that is empty. The
 // end of an interval may also be shown by the clocks of the moment before it.
 func (p *Parser) resolveLocalTime(wallClock time.Time, location *time.Location, abbreviation string) (Result, error) {
-	resolved := Result{WallClock: wallClock}
+	resolved, isFound := Result{WallClock: wallClock}, false
 	for _, distance := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wallClock.Add(distance).In(location).Zone()
 		candidate := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
@@ -84,13 +84,13 @@ func (p *Parser) resolveLocalTime(wallClock time.Time, location *time.Location, 
 		if !hasZone(candidate) && (!p.isIntervalEnd || !hasZone(candidate.Add(-time.Nanosecond))) {
 			continue
 		}
-		if resolved.Earlier.IsZero() {
-			resolved.Earlier, resolved.Zone = candidate, ImpliedZone{IsImplied: abbreviation == "", OffsetSeconds: offset}
+		if !isFound {
+			isFound, resolved.Earlier, resolved.Zone = true, candidate, ImpliedZone{IsImplied: abbreviation == "", OffsetSeconds: offset}
 		}
 		resolved.Later = candidate
 	}
 	switch {
-	case !resolved.Earlier.IsZero():
+	case isFound:
 		return resolved, nil
 	case abbreviation != "":
 		return resolved, fmt.Errorf("has the abbreviation %s, which %s does not use at that time; pass its zone as --time-zone", abbreviation, location)
@@ -129,13 +129,18 @@ func (p *Parser) parseZonedTime(text, zoneName string) (Result, error) {
 	return parsed, err
 }
 
+// IsUTCName reports whether a column's name says that its times are in UTC, and nothing else about their zone.
+func IsUTCName(columnName string) bool {
+	return plainUTCNamePattern.MatchString(separateWords(columnName))
+}
+
 // CheckImpliedZone refuses zone for a column if it is only the default, or if the column's name has another offset.
 func (p *Parser) CheckImpliedZone(columnName string, zone ImpliedZone) error {
 	words := separateWords(columnName)
 	nameSeconds, hasSign, hasOffset := parseNameOffset(words)
 	claimsOffset := hasOffset || utcNamePattern.MatchString(words)
 	switch {
-	case p.isZoneAssumed && !plainUTCNamePattern.MatchString(words):
+	case p.isZoneAssumed && !IsUTCName(columnName):
 		return ContradictionError{errors.New("has no UTC offset; pass --time-zone, such as Europe/Berlin, UTC or UTC-5")}
 	case claimsOffset && !p.isZoneForced && nameSeconds != zone.OffsetSeconds && (hasSign || -nameSeconds != zone.OffsetSeconds):
 		return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says %s, but --time-zone %s is %s at that time; pass --time-zone %[1]s, or --force-time-zone",

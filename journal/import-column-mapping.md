@@ -1,0 +1,16 @@
+# One mapping of an import's columns
+
+**Problem.** In 0.6.0 four functions decided where a column goes: the key's template, the schema by folded name, `--family`, and a test for the stored form. Each had a fallback, and JSON Lines ran them for every line. Three losses and two wrong answers came from their order (L2001 to L2003, W2013, W2016).
+
+**Decision.** `findSchemaColumn` is the only lookup in the schema, for key parts and cells alike. It tries the name, `FAMILY:QUALIFIER`, the qualifier and the name in another case, and refuses two matches under one rule. `selectTemplate` fixes the key's origin at a file's first record. `mapField` gives each field its target, and refuses a target with two fields.
+
+| Option | Why not |
+| --- | --- |
+| Refuse every column that the schema lacks | A schema may describe some of the cells, and files have further columns. |
+| Refuse every input that lacks a column | Updates of one column are ordinary. |
+| Compare the columns for each line of JSON | Writers omit nulls, so a valid file would fail on some lines. The comparison is at the end of the file. |
+| Ignore only case in `--key` too | A name that the user typed for this input can replace only a refusal. It still ignores spaces, `_` and `-`, but a tie is refused. |
+
+Only both together suggest a misnamed column, so only that needs `--allow-other-columns`. A name with a family addresses one cell exactly, and never counts as misnamed.
+
+**A wrong guess.** The model first expected an error for a JSON line that has only its key. That line is skipped, as the manual says.
