@@ -81,6 +81,9 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster.description.Store(existing)
+	if err := cluster.checkPortsOfStoppedNodes(); err != nil {
+		return nil, err
+	}
 	if err := cluster.setMemoryBudget(options.MemoryMiB); err != nil {
 		return nil, err
 	}
@@ -95,6 +98,19 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	return cluster, nil
+}
+
+// checkPortsOfStoppedNodes keeps the nodes of a copy of the directory, which have the same ports, from passing for this cluster's.
+func (c *Cluster) checkPortsOfStoppedNodes() error {
+	for _, node := range c.ListNodes() {
+		if c.IsNodeRunning(node.Name) {
+			continue
+		}
+		if err := checkAddressesFree([]string{node.HTTPAddress}); err != nil {
+			return fmt.Errorf("a port of %s is in use; if a copy of %s runs, stop it first: %w", node.Name, c.directory, err)
+		}
+	}
+	return nil
 }
 
 // LoadCluster returns the cluster in directory. Processes that it starts are detached.

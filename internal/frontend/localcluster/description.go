@@ -94,7 +94,26 @@ func readDescription(directory string) (*description, error) {
 	if loaded.Version != descriptionVersion {
 		return nil, fmt.Errorf("parse %s: version=%d, expected %d", path, loaded.Version, descriptionVersion)
 	}
+	loaded.adoptDirectory(directory)
 	return &loaded, nil
+}
+
+// adoptDirectory handles a directory that was copied or moved. The stored paths and processes are
+// then those of the original, which no command on this directory may touch.
+func (d *description) adoptDirectory(directory string) {
+	own, err := os.Stat(directory)
+	if len(d.Nodes) == 0 || err != nil {
+		return
+	}
+	if stored, err := os.Stat(filepath.Dir(filepath.Dir(d.Nodes[0].DataDirectory))); err == nil && os.SameFile(own, stored) {
+		return
+	}
+	for index, node := range d.Nodes {
+		d.Nodes[index].PID, d.Nodes[index].DataDirectory = 0, filepath.Join(directory, node.Name, filepath.Base(node.DataDirectory))
+	}
+	if d.RelayPID = 0; d.Gateway != nil {
+		d.Gateway.PID = 0
+	}
 }
 
 func writeDescription(directory string, current *description) error {
