@@ -35,8 +35,8 @@ type AggregateOptions struct {
 	Int64 bool
 	// KeyTimes is as in [ScanOptions].
 	KeyTimes TimeRange
-	// UsesSchema takes the time of GroupPeriod from the key of the table's [TableSchema], and checks
-	// that each key fits that. KeyTimes implies it.
+	// UsesSchema checks that each key and value fits the table's [TableSchema], and takes the time of GroupPeriod from
+	// its key. GroupPrefixLength must then be 0, or end at that time. KeyTimes implies it.
 	UsesSchema bool
 }
 

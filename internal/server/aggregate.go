@@ -57,19 +57,14 @@ func (r *reader) appendSelect(reply, payload []byte) ([]byte, error) {
 	if plan.IsReverse != request.Scan.Reverse || request.Scan.Target.TableID == clientrpc.SystemTableID {
 		return reply, rpc.Errorf(rpc.CodeInvalid, "a select has another direction than its scan, or reads the system table")
 	}
+	if columns := request.Scan.Selection.Columns; len(columns) == 1 {
+		plan.QueryCell = columns[0]
+	}
 	start := time.Now()
 	reducer := aggregate.NewReducer(plan)
 	r.from.account.Charge(int(time.Since(start) / usage.OperationDuration))
-	extended, err := r.appendReducedPage(reply, &request.Scan, reducer)
-	if errors.Is(err, errNeedsAllFiles) {
-		reducer = aggregate.NewReducer(plan)
-		reducer.ReadsAllFiles = true
-		return r.appendReducedPage(reply, &request.Scan, reducer)
-	}
-	return extended, err
+	return r.appendReducedPage(reply, &request.Scan, reducer)
 }
-
-var errNeedsAllFiles = errors.New("a file that the skip scan left out may delete the row that does not fit")
 
 func (r *reader) appendReducedPage(reply []byte, request *clientrpc.ScanRequest, reducer *aggregate.Reducer) ([]byte, error) {
 	r.reducer, reducer.Memory = reducer, &r.memory
@@ -92,8 +87,6 @@ func (r *reader) appendReducedPage(reply []byte, request *clientrpc.ScanRequest,
 			return clientrpc.AppendScanTrailer(results, trailer), nil
 		} else if errors.Is(err, admission.ErrExhausted) || errors.Is(err, context.Canceled) {
 			return results, err
-		} else if reducer.GetSuffixRange().Format != 0 {
-			return results, errNeedsAllFiles
 		}
 		refusal := rpc.Errorf(rpc.CodeInvalid, "%w", err)
 		refusal.Detail = reducer.InvalidPrefix

@@ -184,15 +184,18 @@ func TestSelectNamesRowsThatDoNotFit(t *testing.T) {
 		query.Schema = changed
 		requireResults("[[1 1.50]]", "")
 
-		// The file that deletes the row has no key in the range of times, so a skip scan leaves it out.
+		// A skip scan fails only on a key that ends with a time in its range.
 		definition.SkipsOtherKeys = false
 		query.Schema, query.Columns = f.setSchema(definition), []int{0}
 		query.Filter = &aggregate.Predicate{Operator: aggregate.OperatorGreater, Operand: aggregate.Operand{Column: 1}, Values: []schema.Value{schema.NewTimestamp(16e14)}}
 		f.mutateRow(client.NewMutation([]byte("042#1700000000")).DeleteRow())
 		f.mutateRow(newPut("1500000000", "1"))
 		require.NoError(t, f.table.Flush(t.Context()))
-		requireResults("[[1]]", `row "1500000000" does not fit`)
-		f.mutateRow(client.NewMutation([]byte("1500000000")).DeleteRow())
+		requireResults("[[1] [2]]", "")
+		f.mutateRow(newPut("1700000000", "1"))
+		require.NoError(t, f.table.Flush(t.Context()))
+		requireResults("[[1]]", `row "1700000000" does not fit`)
+		f.mutateRow(client.NewMutation([]byte("1700000000")).DeleteRow())
 		require.NoError(t, f.table.Flush(t.Context()))
 		requireResults("[[1] [2]]", "")
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // A batch that a large row has extended by over maxExtraBatchBytes stops the scan until it
@@ -70,12 +71,18 @@ func (e *exporter) encodeBatches(encoderCount, batchBytes int, newEncoder func()
 		return ctx.Err()
 	}
 	var lastKey []byte
+	var keyValues []schema.Value
+	if e.typed != nil {
+		keyValues = make([]schema.Value, len(e.typed.schema.Columns))
+	}
 	e.scanner.visitRow = func(part client.Row) error {
 		for cells := range spool.SplitCells(part.Cells) {
 			isNewRow := !bytes.Equal(part.Key, lastKey)
 			if isNewRow {
 				lastKey = append(lastKey[:0], part.Key...)
-				e.Progress.RowCount.Add(1)
+				if e.typed == nil || e.typed.schema.DecodeKey(part.Key, keyValues) { // The encoder refuses or omits the others.
+					e.Progress.RowCount.Add(1)
+				}
 			}
 			if len(filled.records) >= batchBytes && (isNewRow || !e.Format.isDelimited() && e.typed == nil) {
 				if err := startBatch(); err != nil {

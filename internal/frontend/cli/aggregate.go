@@ -74,8 +74,8 @@ func newAggregateCommand() *cobra.Command {
 		}
 		table := run.client.Table(arguments[0])
 		options.KeyTimes = times
-		separator, err := completeAggregateOptions(run.ctx, table, notation, (*columnNames)[0], &options)
-		if err == nil && options.GroupPeriod != "" && !options.UsesSchema && !flags.Changed("group-by-prefix") {
+		separator, hasKeyTime, err := completeAggregateOptions(run.ctx, table, notation, (*columnNames)[0], &options)
+		if err == nil && options.GroupPeriod != "" && !hasKeyTime && !flags.Changed("group-by-prefix") {
 			options.GroupPrefixLength, err = findPrefixBeforeTime(run.ctx, table, keys, client.Column{Family: []byte(options.Family), Qualifier: []byte(options.Qualifier)})
 		}
 		if err != nil {

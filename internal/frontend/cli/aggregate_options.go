@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"regexp"
@@ -24,9 +25,12 @@ var (
 
 // completeAggregateOptions sets the column, and what the table's schema says of it and of the key.
 // It returns the separator before the key's time, if the schema gives the periods.
-func completeAggregateOptions(ctx context.Context, table *client.Table, notation *byteNotation, name string, options *client.AggregateOptions) (separator string, _ error) {
+func completeAggregateOptions(ctx context.Context, table *client.Table, notation *byteNotation, name string, options *client.AggregateOptions) (separator string, hasKeyTime bool, _ error) {
 	column, hasQualifier, err := parseColumn(notation, name)
-	info, _ := table.DescribeLastKnown(ctx) // The aggregate reports a missing table or right.
+	info, describeErr := table.DescribeLastKnown(ctx)
+	if describeErr != nil && !errors.Is(describeErr, client.ErrTableNotFound) { // The aggregate reports a missing table or right.
+		return "", false, describeErr
+	}
 	tableSchema, _ := schema.Decode(info.Attributes[schema.Attribute])
 	if tableSchema != nil {
 		index := slices.IndexFunc(tableSchema.Columns, func(typed schema.Column) bool {
@@ -35,12 +39,13 @@ func completeAggregateOptions(ctx context.Context, table *client.Table, notation
 		if index >= 0 {
 			typed := &tableSchema.Columns[index]
 			if typed.IsBinary && typed.Type == schema.TypeDouble {
-				return "", fmt.Errorf("column %q is a binary double, which has no exact sum; use `regiondb sql`", typed.Name)
+				return "", false, fmt.Errorf("column %q is a binary double, which has no exact sum; use `regiondb sql`", typed.Name)
 			}
 			column, hasQualifier, err, options.Int64 = client.Column(typed.Cell), true, nil, options.Int64 || typed.IsBinary
+			options.UsesSchema = true
 		}
 		if timeColumn := tableSchema.FindKeyTime(); timeColumn >= 0 && options.GroupPeriod != "" {
-			if options.UsesSchema = true; tableSchema.Columns[timeColumn].KeyIndex > 0 {
+			if options.UsesSchema, hasKeyTime = true, true; tableSchema.Columns[timeColumn].KeyIndex > 0 {
 				separator = tableSchema.KeyParts[tableSchema.Columns[timeColumn].KeyIndex-1].Separator
 			}
 		}
@@ -52,7 +57,7 @@ func completeAggregateOptions(ctx context.Context, table *client.Table, notation
 		options.TimeZone = "" // It was that of the dates.
 	}
 	options.Family, options.Qualifier = string(column.Family), string(column.Qualifier)
-	return separator, err
+	return separator, hasKeyTime, err
 }
 
 // findPrefixBeforeTime returns the default of --group-by-prefix under --group-by-time. It refuses a range

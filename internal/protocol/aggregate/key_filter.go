@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // keyFilter divides the keys of a scan into stretches that a Plan reads and stretches that it skips.
@@ -97,10 +98,11 @@ func (f *keyFilter) skipPrefix(prefix []byte, partCount int) {
 	if f.plan.IsReverse {
 		return
 	}
-	// After a padded number, the next keys that fit have the next number. Starting at its window saves a seek.
+	// After a padded number, the next keys that fit have the next number. Starting at its window saves a seek,
+	// but passes other keys, and only if the scan has met this prefix outside its window.
 	part := &f.plan.Schema.KeyParts[partCount-1]
-	end := len(prefix) - len(part.Separator)
-	for index := end - 1; partCount == f.plan.Skip.PartCount && index >= end-part.Width && prefix[index]-'0' <= 9; index-- {
+	end, mayPassOtherKeys := len(prefix)-len(part.Separator), partCount == f.plan.Skip.PartCount && f.plan.Schema.Definition.SkipsOtherKeys
+	for index := end - 1; mayPassOtherKeys && index >= end-part.Width && prefix[index]-'0' <= 9; index-- {
 		if f.boundary[index]++; prefix[index] < '9' {
 			f.boundary = append(f.boundary, f.plan.Skip.Rest.Start...)
 			return
@@ -129,20 +131,42 @@ func (r *Reducer) GetSeekKey() (key []byte, isFull bool) {
 	return r.keys.boundary, len(r.keys.boundary) == 0
 }
 
+// NeedsRow implements merge.SeekingReducer.
+func (r *Reducer) NeedsRow(key []byte) bool {
+	if isAdmitted := r.keys.admitKey(key); !isAdmitted || r.Schema == nil {
+		return isAdmitted
+	}
+	fits, err := r.DecodeKey(key, make([]schema.Value, len(r.Schema.Columns)))
+	return fits || err != nil
+}
+
+// DecodeKey decides for every reader on a key within the plan's Ranges and Skip. If it fits, DecodeKey sets its parts
+// in values. Otherwise it is an error, unless the schema leaves it out, or it does not end with a number of
+// GetSuffixRange. The file of such a key may be left out, so an error would depend on flushes and compactions.
+func (p *Plan) DecodeKey(key []byte, values []schema.Value) (fits bool, _ error) {
+	if fits = p.Schema.DecodeKey(key, values); fits || p.Schema.Definition.SkipsOtherKeys {
+		return fits, nil
+	}
+	if suffixes := p.GetSuffixRange(); suffixes.Format != columnar.NoSuffix && !suffixes.ContainsSuffix(key) {
+		return false, nil
+	}
+	return false, p.Schema.NewKeyError(key)
+}
+
 // GetSuffixRange implements merge.SeekingReducer, for a skip scan of the digits that end each key.
-func (r *Reducer) GetSuffixRange() columnar.SuffixRange {
-	if r.Skip.PartCount == 0 || r.Skip.PartCount != len(r.Schema.KeyParts)-1 || r.ReadsAllFiles {
+func (p *Plan) GetSuffixRange() columnar.SuffixRange {
+	if p.Skip.PartCount == 0 || p.Skip.PartCount != len(p.Schema.KeyParts)-1 {
 		return columnar.SuffixRange{}
 	}
-	part := &r.Schema.KeyParts[r.Skip.PartCount]
+	part := &p.Schema.KeyParts[p.Skip.PartCount]
 	if part.Separator != "" || part.Width > int(columnar.MaxDecimalSuffix) {
 		return columnar.SuffixRange{}
 	}
 	suffixes := columnar.SuffixRange{Format: columnar.SuffixFormat(part.Width), Highest: uint64(part.GetMaxNumber())}
-	if start, err := strconv.ParseUint(string(r.Skip.Rest.Start), 10, 64); err == nil && len(r.Skip.Rest.Start) == part.Width {
+	if start, err := strconv.ParseUint(string(p.Skip.Rest.Start), 10, 64); err == nil && len(p.Skip.Rest.Start) == part.Width {
 		suffixes.Lowest = start
 	}
-	if end, err := strconv.ParseUint(string(r.Skip.Rest.End), 10, 64); err == nil && len(r.Skip.Rest.End) == part.Width && end > 0 {
+	if end, err := strconv.ParseUint(string(p.Skip.Rest.End), 10, 64); err == nil && len(p.Skip.Rest.End) == part.Width && end > 0 {
 		suffixes.Highest = end - 1
 	}
 	return suffixes

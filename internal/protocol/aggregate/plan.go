@@ -19,6 +19,8 @@ type Plan struct {
 	Select
 	// Query, unless nil, takes the place of the columns, groups and limits of Select. The Schema may then be nil.
 	Query *Query
+	// QueryCell is the cell that the scan of a Query selects. It is not encoded.
+	QueryCell row.Column
 	// Ranges are sorted, disjoint and not empty. In a request, none stands for the range of its scan.
 	Ranges []row.Range
 	Skip   SkipScan

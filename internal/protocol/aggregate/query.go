@@ -97,6 +97,11 @@ func (r *Reducer) addQuery() {
 	if r.Query.Encoding == EncodingInt64 {
 		value.Type, value.IsBinary = schema.TypeBigint, true
 	}
+	for _, typed := range r.columns {
+		if typed.KeyIndex < 0 && typed.Type == schema.TypeBigint && typed.Cell.Compare(r.QueryCell) == 0 {
+			value.Name, value.Type = typed.Name, typed.Type
+		}
+	}
 	r.columns = append(r.columns[:first:first], schema.Column{Type: schema.TypeBytea}, schema.Column{Type: schema.TypeTimestamp}, value)
 	if r.queryColumn, r.variable, r.keyTimeIndex = first, first+timeColumnOffset, -1; r.Schema != nil && r.Schema.FindKeyTime() >= 0 {
 		r.keyTimeIndex = r.columns[r.Schema.FindKeyTime()].KeyIndex
@@ -110,6 +115,19 @@ func (r *Reducer) addQuery() {
 	}
 }
 
+// checkPrefixLength refuses a PrefixLength that names other groups than the key's parts before its time, which
+// starts at timeOffset. The rows of such a group and period are not adjacent.
+func (r *Reducer) checkPrefixLength(key []byte, timeOffset int) error {
+	minLength := 0
+	if r.keyTimeIndex > 0 {
+		minLength = timeOffset - len(r.Schema.KeyParts[r.keyTimeIndex-1].Separator)
+	}
+	if length := r.Query.PrefixLength; length != 0 && (length < minLength || length > timeOffset) {
+		return fmt.Errorf("the group prefix has %d bytes, but periods group by the whole key before its time, which is %q in row %q; omit the prefix length, or use SQL", length, key[:timeOffset], key)
+	}
+	return nil
+}
+
 // readQueryKey sets the prefix and the time of a Query. With a period, the time is that of the
 // schema, or else the first digits after PrefixLength bytes, and the prefix is the key up to it.
 func (r *Reducer) readQueryKey(key []byte) error {
@@ -120,6 +138,9 @@ func (r *Reducer) readQueryKey(key []byte) error {
 		if r.keyTimeIndex >= 0 {
 			prefix, _ := r.Schema.CutPrefix(key, r.keyTimeIndex)
 			start, maxEnd = len(prefix), len(prefix)+r.Schema.KeyParts[r.keyTimeIndex].Width
+			if err := r.checkPrefixLength(key, start); err != nil {
+				return err
+			}
 		}
 		for start < maxEnd && key[start]-'0' > 9 {
 			start++

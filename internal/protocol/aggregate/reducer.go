@@ -30,9 +30,6 @@ type Reducer struct {
 	// Under a Query, InvalidPrefix names its group, unless its key is invalid.
 	InvalidKey, InvalidPrefix []byte
 	ValidRowCount             int
-	// ReadsAllFiles turns GetSuffixRange off. Only then is a key that does not fit known to exist,
-	// since a file that is left out may delete it.
-	ReadsAllFiles bool
 	// Memory, unless nil, is charged for large results.
 	Memory *admission.Reservation
 
@@ -324,9 +321,9 @@ func (r *Reducer) getKey() []byte {
 // readKey makes key the current one, sets its values and shape, and reports whether it fits.
 func (r *Reducer) readKey(key []byte) (fits bool) {
 	if r.key, r.series.maxKeyBytes = key, 0; r.Schema != nil {
-		if !r.Schema.DecodeKey(key, r.values) {
-			if !r.Schema.Definition.SkipsOtherKeys {
-				r.rejectRow(r.Schema.NewKeyError(key))
+		if fits, err := r.DecodeKey(key, r.values); !fits {
+			if err != nil {
+				r.rejectRow(err)
 			}
 			return false
 		}

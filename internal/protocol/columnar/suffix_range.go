@@ -60,6 +60,12 @@ func (r *SuffixRange) ExcludesKey(key []byte, suffix *KeySuffix) bool {
 	return r.ExcludesSuffix(suffix.ParseKey(key, r.Format))
 }
 
+// ContainsSuffix reports whether key ends with a valid suffix in r.Format, whose number is in r.
+func (r SuffixRange) ContainsSuffix(key []byte) bool {
+	number, isValid := r.Format.parseKey(key)
+	return isValid && number >= r.Lowest && number <= r.Highest
+}
+
 func (f SuffixFormat) parseKey(key []byte) (number uint64, isValid bool) {
 	return f.parseSuffix(key[max(len(key)-f.GetLength(), 0):])
 }

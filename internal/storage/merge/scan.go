@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -203,6 +204,10 @@ func (r *Reader) copyRows(maxRowCount, maxBytes int, page *row.PageBuilder) (err
 	}
 }
 
+func isLargeRow(deltas []row.Delta) bool {
+	return sumDeltaBytes(deltas) > fragmentBytes || slices.ContainsFunc(deltas, func(delta row.Delta) bool { return delta.Fragments != nil })
+}
+
 // combineRow appends the combination of the current row's deltas, if it has a selected cell.
 func (r *Reader) combineRow(page *row.PageBuilder) error {
 	merger := &r.merger
@@ -210,6 +215,11 @@ func (r *Reader) combineRow(page *row.PageBuilder) error {
 		return err
 	}
 	r.copier.resetLayout()
+	if r.seekingReducer != nil && isLargeRow(merger.deltas) && !r.seekingReducer.NeedsRow(merger.key) {
+		r.unselectedCount++ // Resolving it could exceed the limit of a row, depending on the source that has it.
+		r.finishRowCharge()
+		return nil
+	}
 	result, err := r.resolveRow(merger.deltas)
 	if err != nil {
 		return err

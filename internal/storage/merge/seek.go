@@ -11,6 +11,8 @@ type SeekingReducer interface {
 	// GetSeekKey follows one or more rows, and may be called again. isFull ends the page. Otherwise, unless key is empty, no row
 	// below key is needed or, in reverse, none at or above it. key must stay valid until the next row.
 	GetSeekKey() (key []byte, isFull bool)
+	// NeedsRow may precede the row with key, which then is left out if it reports false.
+	NeedsRow(key []byte) bool
 	// GetSuffixRange is called once for a page. Unless its Format is columnar.NoSuffix, every needed key
 	// ends with a suffix in that range. Files without such a key are then not opened.
 	GetSuffixRange() columnar.SuffixRange

@@ -97,6 +97,11 @@ func (r *rangeReducer) findSeekKey() (key []byte, isFull bool) {
 	}
 }
 
+func (r *rangeReducer) NeedsRow(key []byte) bool {
+	_, isNeeded := merge.SearchRanges(r.ranges, key)
+	return isNeeded
+}
+
 func (r *rangeReducer) GetSuffixRange() columnar.SuffixRange { return r.suffixes }
 
 func (s *store) scanRanges(reducer *rangeReducer, keys row.Range, limits merge.Limits, selection *row.Selection) {

@@ -44,9 +44,14 @@ var queryMutants = []mutant{
 		"server", "SelectEqualsModel",
 	},
 	{
-		"select: a row that does not fit is looked up in all files",
-		"server/aggregate.go", "reducer.GetSuffixRange().Format != 0", "false",
-		"server", "SelectNamesRows",
+		"select: a key that a file's range can leave out is no error",
+		"protocol/aggregate/key_filter.go", "!suffixes.ContainsSuffix(key)", "false",
+		"server", "OtherKeys",
+	},
+	{
+		"select: a skip scan passes no key that is an error",
+		"protocol/aggregate/key_filter.go", " && f.plan.Schema.Definition.SkipsOtherKeys", "",
+		"server", "OtherKeys",
 	},
 	{
 		"aggregate: a page is merged once",
