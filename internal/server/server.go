@@ -117,6 +117,7 @@ type Server struct {
 	background     *background.Budget
 	logEnvironment wal.Environment
 	logReader      *wal.Reader
+	replayGroups   *wal.ReplayGroups
 	segments       *logstore.Store
 	files          *filestore.Store
 	engine         *region.Engine

@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
@@ -31,8 +33,8 @@ func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysR
 type regionLoader struct {
 	server *Server
 	logs   *wal.Reader
-	// replaySlots bounds the full replays. Promotions hold little memory and take no
-	// slot, so that all share one read of the log's state.
+	// replaySlots bounds the regions that open their files at once. Promotions hold little memory
+	// and take no slot, so that all share one read of the log's state.
 	replaySlots chan struct{}
 }
 
@@ -52,13 +54,38 @@ func (l regionLoader) loadRegion(ctx context.Context, route *pb.Route, manifest 
 		s.promotionCount.Add(1)
 		return loaded, nil // Log lines are written one at a time, so one for each would delay the last region.
 	}
-	promotionErr, finishReplay := err, l.logs.ExpectReplay(manifest)
-	l.replaySlots <- struct{}{}
-	loaded, err = s.engine.Open(ctx, route, manifest, l.logs)
-	<-l.replaySlots
-	finishReplay()
+	promotionErr := err
+	loaded, err = l.replayRegion(ctx, route, manifest)
 	if err == nil && len(loaded.GetManifest().Logs) > 0 {
 		s.logger.Info("recovered region", "region", route.RegionId, "duration", time.Since(startTime), "standby", promotionErr.Error())
 	}
 	return loaded, err
+}
+
+// replayRegion waits for the server's memory twice: for that of the region's records, and for that of
+// its memtable. Only open regions and running replays hold the latter, and they wait for neither.
+func (l regionLoader) replayRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest) (*region.Region, error) {
+	s := l.server
+	fetched, err := s.replayGroups.FetchRecords(ctx, l.logs, route.RegionId, manifest.FlushedSequence, region.ListInheritedLogs(manifest, route))
+	if err != nil {
+		return nil, fmt.Errorf("open region %d: %w", route.RegionId, err)
+	}
+	defer fetched.Release()
+	l.replaySlots <- struct{}{}
+	defer func() { <-l.replaySlots }()
+	finishReplay, err := s.engine.AdmitReplay(ctx, fetched.MaxRecordBytes)
+	if err != nil {
+		return nil, fmt.Errorf("open region %d: %w", route.RegionId, err)
+	}
+	defer finishReplay()
+	return s.engine.Open(ctx, route, manifest, fetched.Reader)
+}
+
+func (s *Server) getReplayBytes() int64 {
+	return s.replayGroups.GetBufferedBytes() + s.segments.GetCachedBytes()
+}
+
+func (s *Server) lacksFileReplicas() bool {
+	servers := s.directory.ListServers()
+	return placement.CountMachines(servers, func(*pb.Server) bool { return true }) < placement.ReplicaCount || checkSpace(servers) != nil
 }

@@ -225,7 +225,7 @@ func (s *Server) openLogStore(ctx context.Context, disk logstore.DiskIdentity) (
 		ListOpenReplicas: func() ([]logstore.OpenReplica, error) {
 			return wal.ListOpenReplicas(ctx, s.metastore.GetKV(), s.config.Record.Name, disk.ID)
 		},
-		ProcessID: s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes, CacheBytes: s.config.EngineBytes / 2,
+		ProcessID: s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes, CacheBytes: s.config.EngineBytes * region.ReplayCachePercent / 100,
 	})
 	if err != nil {
 		return err
@@ -241,6 +241,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 		Metastore: s.metastore.GetKV(), Directory: s.directory, Pool: logPool, Logger: s.logger, Background: s.background,
 	}
 	s.logReader = wal.NewReader(s.logEnvironment, s.replayLimiter)
+	s.replayGroups = wal.NewReplayGroups(s.config.EngineBytes * region.ReplayBufferPercent / 100)
 	s.segments.SetServerID(s.serverID)
 	s.segments.Register(peerServer)
 
@@ -261,7 +262,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 		MemoryBytes: s.config.EngineBytes, FlushBytes: s.config.FlushBytes, Budget: s.config.Budget, PreloadsFiles: s.config.BypassPageCache,
 		Files: s.files, Background: s.background, GetFreeBytes: s.getFreeBytes, Clock: s.clusterTime, Logger: s.logger,
 		Policy: s.config.CompactionPolicy, IsServerDown: s.files.IsServerDown, GetClusterVersion: s.GetClusterVersion,
-		GetReplayBytes: s.logReader.GetBufferedBytes,
+		GetReplayBytes: s.getReplayBytes, LacksFileReplicas: s.lacksFileReplicas,
 		WaitForMetastore: func(ctx context.Context) error {
 			_, err := s.metastore.GetServer(ctx, s.serverID)
 			return err

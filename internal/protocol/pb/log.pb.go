@@ -593,8 +593,11 @@ type ReadLogRequest struct {
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	StartPosition uint64                 `protobuf:"varint,2,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	EndPosition   uint64                 `protobuf:"varint,3,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
-	// Absent selects every record.
-	Filter        *RecordFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	// A request without filter and group_filters selects every record.
+	Filter *RecordFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	// These replace filter. The reply has the records of each in turn. Releases up to 0.6.0
+	// ignore them, and reply with every record.
+	GroupFilters  []*RecordFilter `protobuf:"bytes,5,rep,name=group_filters,json=groupFilters,proto3" json:"group_filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +656,13 @@ func (x *ReadLogRequest) GetEndPosition() uint64 {
 func (x *ReadLogRequest) GetFilter() *RecordFilter {
 	if x != nil {
 		return x.Filter
+	}
+	return nil
+}
+
+func (x *ReadLogRequest) GetGroupFilters() []*RecordFilter {
+	if x != nil {
+		return x.GroupFilters
 	}
 	return nil
 }
@@ -757,12 +767,13 @@ const file_regiondb_v1_log_proto_rawDesc = "" +
 	"\fRecordFilter\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xaf\x01\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xef\x01\n" +
 	"\x0eReadLogRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12%\n" +
 	"\x0estart_position\x18\x02 \x01(\x04R\rstartPosition\x12!\n" +
 	"\fend_position\x18\x03 \x01(\x04R\vendPosition\x121\n" +
-	"\x06filter\x18\x04 \x01(\v2\x19.regiondb.v1.RecordFilterR\x06filter\"P\n" +
+	"\x06filter\x18\x04 \x01(\v2\x19.regiondb.v1.RecordFilterR\x06filter\x12>\n" +
+	"\rgroup_filters\x18\x05 \x03(\v2\x19.regiondb.v1.RecordFilterR\fgroupFilters\"P\n" +
 	"\x0fReadLogResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12#\n" +
 	"\rnext_position\x18\x02 \x01(\x04R\fnextPositionB6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
@@ -800,11 +811,12 @@ var file_regiondb_v1_log_proto_depIdxs = []int32{
 	4, // 4: regiondb.v1.InspectLogResponse.synced_ranges:type_name -> regiondb.v1.LogRange
 	4, // 5: regiondb.v1.InspectLogResponse.intact_ranges:type_name -> regiondb.v1.LogRange
 	7, // 6: regiondb.v1.ReadLogRequest.filter:type_name -> regiondb.v1.RecordFilter
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 7: regiondb.v1.ReadLogRequest.group_filters:type_name -> regiondb.v1.RecordFilter
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_log_proto_init() }

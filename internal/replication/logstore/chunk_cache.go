@@ -34,6 +34,10 @@ type chunkKey struct {
 	span        Range
 }
 
+func newChunkKey(request *pb.ReadLogRequest) chunkKey {
+	return chunkKey{request.Incarnation, Range{request.StartPosition, request.EndPosition}}
+}
+
 func (c *chunk) buildIndex() {
 	c.offsetsByRegion = map[uint64][]uint32{}
 	for offset := 0; offset < len(c.records); {
@@ -47,19 +51,47 @@ func (c *chunk) buildIndex() {
 	}
 }
 
-func (c *chunk) selectRecords(filter *pb.RecordFilter) []byte {
-	offsets := c.offsetsByRegion[filter.RegionId]
+// selectRecords returns a copy of the records of each filter in turn, without spare capacity.
+func (c *chunk) selectRecords(filters ...*pb.RecordFilter) []byte {
+	visitRecords := func(visit func(encoded []byte)) {
+		for _, filter := range filters {
+			for _, offset := range c.offsetsByRegion[filter.RegionId] {
+				if record, _ := DecodeRecord(c.records[offset:]); isSelected(record, filter) {
+					visit(c.records[offset:][:record.GetSize()])
+				}
+			}
+		}
+	}
 	totalBytes := 0
-	for _, offset := range offsets {
-		record, _ := DecodeRecord(c.records[offset:])
-		totalBytes += record.GetSize()
-	}
+	visitRecords(func(encoded []byte) { totalBytes += len(encoded) })
 	selected := make([]byte, 0, totalBytes)
-	for _, offset := range offsets {
-		record, _ := DecodeRecord(c.records[offset:])
-		selected = append(selected, c.records[offset:][:record.GetSize()]...)
+	visitRecords(func(encoded []byte) { selected = append(selected, encoded...) })
+	return selected
+}
+
+// DivideRecords returns, for each filter, a copy of the records that it selects of the reply to request.
+func DivideRecords(request *pb.ReadLogRequest, records []byte) ([][]byte, error) {
+	indexed := chunk{key: newChunkKey(request), records: records}
+	if indexed.buildIndex(); indexed.err != nil {
+		return nil, indexed.err
 	}
-	return FilterRecords(selected, filter)
+	divided := make([][]byte, len(request.GroupFilters))
+	for index, filter := range request.GroupFilters {
+		divided[index] = indexed.selectRecords(filter)
+	}
+	return divided, nil
+}
+
+func isSelected(record Record, filter *pb.RecordFilter) bool {
+	return record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence
+}
+
+// listFilters returns nil if request selects every record.
+func listFilters(request *pb.ReadLogRequest) []*pb.RecordFilter {
+	if request.Filter != nil {
+		return []*pb.RecordFilter{request.Filter}
+	}
+	return request.GroupFilters
 }
 
 // FilterRecords removes, in place, those of one region's whole records that filter does not select.
@@ -67,7 +99,7 @@ func FilterRecords(records []byte, filter *pb.RecordFilter) []byte {
 	selected := records[:0]
 	for len(records) > 0 {
 		record, _ := DecodeRecord(records)
-		if record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence {
+		if isSelected(record, filter) {
 			selected = append(selected, records[:record.GetSize()]...)
 		}
 		records = records[record.GetSize():]
@@ -92,13 +124,20 @@ func NewChunkCache(capacityBytes int64) *ChunkCache {
 	return &ChunkCache{capacityBytes: int(capacityBytes), loadSlots: make(chan struct{}, maxConcurrentLoads), chunks: map[chunkKey]*chunk{}}
 }
 
-// SelectRecords answers a request with a filter. read returns the answer without that filter.
+// SelectRecords answers a request with filters. read returns the answer without them.
 func (c *ChunkCache) SelectRecords(ctx context.Context, request *pb.ReadLogRequest, read func() ([]byte, error)) (*pb.ReadLogResponse, error) {
-	cached, err := c.getChunk(ctx, chunkKey{request.Incarnation, Range{request.StartPosition, request.EndPosition}}, read)
+	cached, err := c.getChunk(ctx, newChunkKey(request), read)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ReadLogResponse{Records: cached.selectRecords(request.Filter), NextPosition: request.StartPosition + uint64(len(cached.records))}, nil
+	return &pb.ReadLogResponse{Records: cached.selectRecords(listFilters(request)...), NextPosition: request.StartPosition + uint64(len(cached.records))}, nil
+}
+
+// GetCachedBytes returns the size of the chunks that the store has cached for replays.
+func (s *Store) GetCachedBytes() int64 {
+	s.chunks.mutex.Lock()
+	defer s.chunks.mutex.Unlock()
+	return int64(s.chunks.loadedBytes)
 }
 
 // getChunk returns the chunk for key. Concurrent callers share one call of read.

@@ -91,7 +91,7 @@ func (s *Store) Register(server *rpc.Server) {
 	server.Handle(rpc.MethodAppendLog, s.handleAppend)
 	inspectProcedure{Method: rpc.MethodInspectLog}.Handle(server, s.handleInspect)
 	readProcedure{Method: rpc.MethodReadLog, Recycle: func(request *pb.ReadLogRequest, response *pb.ReadLogResponse) {
-		if request.Filter == nil {
+		if len(listFilters(request)) == 0 {
 			bytesutil.ReleaseBuffer(response.Records)
 		}
 	}}.Handle(server, s.handleRead)
@@ -143,7 +143,7 @@ func (s *Store) handleRead(ctx context.Context, request *pb.ReadLogRequest) (*pb
 	if span.Start >= span.End {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read log %d: range [%d, %d) is empty", request.Incarnation, span.Start, span.End)
 	}
-	if request.Filter == nil {
+	if len(listFilters(request)) == 0 {
 		records, err := s.readChunkInto(bytesutil.AcquireBuffer(getChunkCapacity(span)), request.Incarnation, span)
 		return &pb.ReadLogResponse{Records: records, NextPosition: span.Start + uint64(len(records))}, err
 	}

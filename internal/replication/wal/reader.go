@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// prefetchSegmentCount is how many segments a replay fetches at once.
+	// prefetchSegmentCount is the most segments that a replay, or a group of them, fetches at once.
 	prefetchSegmentCount = 8
 	// hedgeDelay is how long a read waits before it also asks the next server.
 	hedgeDelay  = 300 * time.Millisecond
@@ -39,7 +39,10 @@ type Reader struct {
 	// chunks holds the ranges that are fetched once for all of regionCount regions.
 	chunks      *logstore.ChunkCache
 	regionCount int
-	group       *replayGroup
+	// member is nil, or holds the records that the group of one region has fetched for it.
+	member *groupMember
+	// concurrentSegmentCount is how many segments a replay fetches at once.
+	concurrentSegmentCount int
 	// knownStates holds, by incarnation, an assumed state, or what SkipPrefix has left of a log.
 	knownStates map[uint64]storedState
 }
@@ -48,7 +51,7 @@ type Reader struct {
 func NewReader(environment Environment, limiter *processors.Limiter) *Reader {
 	return &Reader{
 		environment: environment, limiter: limiter, stateReads: &singleflight.Group{}, chunks: logstore.NewChunkCache(sharedCacheBytes),
-		group: &replayGroup{members: map[uint64]map[uint64]*groupMember{}},
+		concurrentSegmentCount: prefetchSegmentCount,
 	}
 }
 
@@ -148,10 +151,14 @@ func (r *Reader) Replay(
 	var fragments assembler
 	var prefetched []chan segmentRecords
 	for remaining := state.ClosedSegments; len(remaining)+len(prefetched) > 0; prefetched = prefetched[1:] {
-		for ; len(remaining) > 0 && len(prefetched) < prefetchSegmentCount; remaining = remaining[1:] {
+		for ; len(remaining) > 0 && len(prefetched) < r.concurrentSegmentCount; remaining = remaining[1:] {
 			segment, result := remaining[0], make(chan segmentRecords, 1)
 			prefetched = append(prefetched, result)
-			fetches.Go(func() { result <- r.fetchClosedSegment(ctx, source.Incarnation, segment, filter) })
+			if buffered, isBuffered := r.member.takeRecords(source.Incarnation, segment, filter); isBuffered {
+				result <- buffered
+			} else {
+				fetches.Go(func() { result <- r.fetchSegment(ctx, source.Incarnation, segment, filter) })
+			}
 		}
 		fetched := <-prefetched[0]
 		r.limiter.Acquire()
@@ -195,7 +202,8 @@ func (r *Reader) HasUnconfirmedEnd(ctx context.Context, source *pb.LogSource) (b
 	return state.GetHasUnconfirmedEnd(), err
 }
 
-func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *pb.ClosedSegment, filter *pb.RecordFilter) (fetched segmentRecords) {
+// listSegmentSources returns the servers of segment in the order in which a replay asks them.
+func (r *Reader) listSegmentSources(incarnation uint64, segment *pb.ClosedSegment) []uint64 {
 	// All regions ask the same server, which loads the segment once; the choice varies by segment.
 	first := int(segment.StartPosition % 101 % uint64(len(segment.ServerIds)))
 	serverIDs := slices.Concat(segment.ServerIds[first:], segment.ServerIds[:first])
@@ -203,6 +211,11 @@ func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *
 	if r.environment.Directory.GetServer(serverIDs[0]).GetIncarnation() == incarnation {
 		serverIDs = append(serverIDs[1:], serverIDs[0])
 	}
+	return serverIDs
+}
+
+func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *pb.ClosedSegment, filter *pb.RecordFilter) (fetched segmentRecords) {
+	serverIDs := r.listSegmentSources(incarnation, segment)
 	for position := segment.StartPosition; position < segment.EndPosition; {
 		request := &pb.ReadLogRequest{Incarnation: incarnation, StartPosition: position, EndPosition: segment.EndPosition, Filter: filter}
 		response, err := r.readRecords(ctx, serverIDs, request)
@@ -224,7 +237,7 @@ func (r *Reader) readRecords(ctx context.Context, serverIDs []uint64, request *p
 		}
 		return response, err
 	}
-	if request.EndPosition-request.StartPosition > uint64(min(r.regionCount*requestCostBytes, maxSharedBytes)) {
+	if request.Filter == nil || request.EndPosition-request.StartPosition > uint64(min(r.regionCount*requestCostBytes, maxSharedBytes)) {
 		return read(request)
 	}
 	return r.chunks.SelectRecords(ctx, request, func() ([]byte, error) {

@@ -132,6 +132,6 @@ func (l *writeLoad) shouldRefuseWrite() bool {
 		overshootBytes := e.largestRecordBytes.Load()
 		startBytes, endBytes = endBytes+overshootBytes, e.memory.getShareBytes(writeBufferPercent)+overshootBytes
 	}
-	usedBytes := e.memory.memtables.Load() + max(e.memory.requestIDs.Load()-e.memory.getShareBytes(requestIDPercent), 0)
+	usedBytes := e.memory.sumWriteBytes()
 	return usedBytes > startBytes && rand.Int64N(endBytes-startBytes+1) < usedBytes-startBytes
 }

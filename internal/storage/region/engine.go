@@ -43,6 +43,8 @@ type Config struct {
 	IsServerDown func(serverID uint64) bool
 	// GetReplayBytes, unless nil, returns the size of the log records that are buffered for regions that wait to be opened.
 	GetReplayBytes func() int64
+	// LacksFileReplicas, unless nil, reports whether too few machines can take a new file, so that no flush can succeed.
+	LacksFileReplicas func() bool
 	// WaitForMetastore, unless nil, returns nil when the store of manifests has answered a linearizable read.
 	WaitForMetastore func(context.Context) error
 	// GetClusterVersion returns the version that selects the format of new files. Nil selects the latest.
@@ -83,6 +85,7 @@ type Engine struct {
 	memory memoryLedger
 	// ingestionWaiterSlot is held by the first ingestion that waits for memory.
 	ingestionWaiterSlot chan struct{}
+	replayGate          replayGate
 	// largestRecordBytes covers the time since the memtables were last below flushPercent.
 	largestRecordBytes atomic.Int64
 	largeCellsMemory   *semaphore.Weighted
@@ -111,6 +114,7 @@ func NewEngine(config Config) *Engine {
 	config.Background = cmp.Or(config.Background, background.NewBudget(0))
 	e := &Engine{config: config, startTime: time.Now(), cache: blockcache.New(config.MemoryBytes), wakeups: make(chan struct{}, 1)}
 	e.memory.totalBytes, e.ingestionWaiterSlot = config.MemoryBytes, make(chan struct{}, 1)
+	e.replayGate.waiterSlot = make(cancelableLock, 1)
 	e.results = dedup.ResultStore{CachedBytes: &e.memory.results, TableBytes: &e.memory.requestIDs, CapacityBytes: e.memory.getShareBytes(resultPercent)}
 	e.feedSignals, e.clockRequests = make(chan struct{}, 1), make(chan *Region, maxClockRequestCount)
 	e.schemaCompactionSlots, e.schemaChangeSlots = make(cancelableLock, maxSchemaCompactionCount), make(cancelableLock, maxSchemaChangeCount)

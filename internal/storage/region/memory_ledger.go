@@ -31,7 +31,7 @@ const (
 // memoryLedger counts the bytes in each account of an engine's memory. Each account keeps to
 // its share by its own means:
 //
-//	memtables   flushes, and then refused writes (back_pressure.go)
+//	memtables   flushes, then refused writes (back_pressure.go), and then waiting replays (replay_admission.go)
 //	standbys    the larger standbys are discarded (Standbys.checkMemory)
 //	feeds       the feed that would exceed it stops (Feed.addRecord)
 //	requestIDs  a shorter window (selectRequestWindow)
@@ -51,7 +51,7 @@ type memoryLedger struct {
 	overdrafts atomic.Int64
 	// openFiles counts openFileBytes for each file of a region or a standby. It has no share.
 	openFiles atomic.Int64
-	// replays is a recent result of Config.GetReplayBytes. It has no share, because those records become memtables.
+	// replays is a recent result of Config.GetReplayBytes. Its bound is ReplayBufferPercent and ReplayCachePercent.
 	replays atomic.Int64
 
 	cacheMutex    sync.Mutex
@@ -73,6 +73,11 @@ func (l *memoryLedger) getShareBytes(percent int64) int64 { return l.totalBytes 
 // sumResidentBytes sums the accounts with a share, other than jobs and ingestions.
 func (l *memoryLedger) sumResidentBytes() int64 {
 	return l.memtables.Load() + l.standbys.Load() + l.feeds.Load() + l.requestIDs.Load() + l.results.Load() + l.retired.Load()
+}
+
+// sumWriteBytes sums the memtables, and the request ids beyond their share.
+func (l *memoryLedger) sumWriteBytes() int64 {
+	return l.memtables.Load() + max(l.requestIDs.Load()-l.getShareBytes(requestIDPercent), 0)
 }
 
 // getIngestionLimitBytes returns limitPercent of what all ingestions may hold now.

@@ -47,10 +47,15 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 // removeOwnLog returns a copy of manifest with only the logs that route's owner inherits.
 func removeOwnLog(manifest *pb.Manifest, route *pb.Route) *pb.Manifest {
 	manifest = proto.CloneOf(manifest)
-	manifest.Logs = slices.DeleteFunc(manifest.Logs, func(source *pb.LogSource) bool {
+	manifest.Logs = ListInheritedLogs(manifest, route)
+	return manifest
+}
+
+// ListInheritedLogs returns the logs that Open replays.
+func ListInheritedLogs(manifest *pb.Manifest, route *pb.Route) []*pb.LogSource {
+	return slices.DeleteFunc(slices.Clone(manifest.Logs), func(source *pb.LogSource) bool {
 		return source.Incarnation == route.Incarnation && source.Epoch == route.Epoch
 	})
-	return manifest
 }
 
 // openFiles returns a region that holds the flushed records, and whose buffers are

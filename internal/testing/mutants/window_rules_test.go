@@ -29,13 +29,13 @@ var windowMutants = []mutant{
 		"storage/region", "ImportedHistoryHasWindows",
 	},
 	{
-		"replay: a failed read of a group is repeated by each of its regions",
-		"replication/wal/replay_group.go", "if !isRead {", "if !isRead && false {",
+		"replay: a failed read of a group fails each of its regions",
+		"replication/wal/replay_group.go", "if member.err != nil {", "if member.err != nil && false {",
 		"replication/wal", "WaitingReplaysShareOneRead",
 	},
 	{
 		"replay: a region of a group gets only the records of its epoch and after its flush",
-		"replication/wal/replay_group.go", "logstore.FilterRecords(records, filter)", "records",
+		"replication/wal/group_member.go", "logstore.FilterRecords(part.records, filter)", "part.records",
 		"replication/wal", "WaitingReplaysShareOneRead",
 	},
 	{
