@@ -11,6 +11,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
+// regionBytes is the heap of an empty region or standby, with its route and manifest. See journal/replay-admission.md.
+const regionBytes = 5 << 10
+
 // updateStandbys receives the calls of another server's standbyFeeder.
 func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysRequest) (*pb.UpdateStandbysResponse, error) {
 	if s.current.Load().isStopping.Load() {

@@ -262,7 +262,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 		MemoryBytes: s.config.EngineBytes, FlushBytes: s.config.FlushBytes, Budget: s.config.Budget, PreloadsFiles: s.config.BypassPageCache,
 		Files: s.files, Background: s.background, GetFreeBytes: s.getFreeBytes, Clock: s.clusterTime, Logger: s.logger,
 		Policy: s.config.CompactionPolicy, IsServerDown: s.files.IsServerDown, GetClusterVersion: s.GetClusterVersion,
-		GetReplayBytes: s.getReplayBytes, LacksFileReplicas: s.lacksFileReplicas,
+		GetReplayBytes: s.getReplayBytes, LacksFileReplicas: s.lacksFileReplicas, RegionBytes: regionBytes,
 		WaitForMetastore: func(ctx context.Context) error {
 			_, err := s.metastore.GetServer(ctx, s.serverID)
 			return err

@@ -119,3 +119,10 @@ func (s *idSet) growTable() {
 func (s *idSet) getSizeBytes() int64 {
 	return int64(len(s.slots)*int(unsafe.Sizeof(slot{})) + s.entryCount*int(unsafe.Sizeof(storedEntry{})) + cap(s.results))
 }
+
+// GetOverheadBytes returns the memory of the buckets themselves, which ExpireEntries omits. It exceeds that
+// of the ids if writes are spread over many regions.
+func (t *Table) GetOverheadBytes() int64 {
+	const spareBytes = 96 // the list of chunks, and the spare capacity of a small chunk
+	return int64(len(t.buckets)) * int64(unsafe.Sizeof(timeBucket{})+spareBytes)
+}

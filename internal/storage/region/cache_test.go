@@ -59,6 +59,22 @@ func TestCacheGivesUpTheMemoryOfWaitingReplays(t *testing.T) {
 	})
 }
 
+func TestCacheGivesUpTheOverheadOfRegionsAndStandbys(t *testing.T) {
+	const regionBytes, bucketCount, minBucketBytes = 1 << 20, 10, 300
+	runWithStandby(t, region.Config{RegionBytes: regionBytes}, func(h *harness) {
+		for number := range uint64(bucketCount) {
+			require.NoError(h.t, h.submitMutation(newRequestID(startTime-int64(number)*5*second, number), "key", setCell("q", "v")).err)
+		}
+		h.updateStandby()
+		h.advanceTime(2 * time.Second)
+		successor, _ := h.GetSuccessor()
+		for _, engine := range []*region.Engine{h.Engine, successor} {
+			counters := engine.GetCounters()
+			require.Greater(h.t, counters.Cache.ReservedBytes-counters.MemtableBytes, uint64(regionBytes+bucketCount*minBucketBytes))
+		}
+	})
+}
+
 func TestPreloadedFilesNeedNoReadAfterFlushSplitOrRestart(t *testing.T) {
 	const rowCount = 5000
 	value := strings.Repeat("v", 200)

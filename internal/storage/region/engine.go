@@ -29,6 +29,8 @@ const maxDefaultFlushBytes = 64 << 20
 type Config struct {
 	// MemoryBytes bounds the block cache and the accounts of the memoryLedger.
 	MemoryBytes int64
+	// RegionBytes is the memory of an empty region or standby, with what the caller keeps for it.
+	RegionBytes int64
 	Files       storedfile.Store
 	Clock       regionclock.Source
 	Logger      *slog.Logger

@@ -53,6 +53,8 @@ type memoryLedger struct {
 	openFiles atomic.Int64
 	// replays is a recent result of Config.GetReplayBytes. Its bound is ReplayBufferPercent and ReplayCachePercent.
 	replays atomic.Int64
+	// regionOverhead and standbyOverhead are recent sums of getOverheadBytes. They have no share.
+	regionOverhead, standbyOverhead atomic.Int64
 
 	cacheMutex    sync.Mutex
 	reservedBytes int64
@@ -63,7 +65,8 @@ type memoryLedger struct {
 func (l *memoryLedger) updateCache(cache *blockcache.Cache) {
 	l.cacheMutex.Lock()
 	defer l.cacheMutex.Unlock()
-	usedBytes := l.sumResidentBytes() + l.jobs.Load() + l.ingestions.Load() + l.overdrafts.Load() + l.replays.Load() + l.openFiles.Load()
+	usedBytes := l.sumResidentBytes() + l.jobs.Load() + l.ingestions.Load() + l.overdrafts.Load() + l.replays.Load() + l.openFiles.Load() +
+		l.regionOverhead.Load() + l.standbyOverhead.Load()
 	cache.Reserve(usedBytes - l.reservedBytes)
 	l.reservedBytes = usedBytes
 }
@@ -84,6 +87,11 @@ func (l *memoryLedger) sumWriteBytes() int64 {
 func (l *memoryLedger) getIngestionLimitBytes(limitPercent int64) int64 {
 	unusedBytes := l.totalBytes - l.sumResidentBytes() - l.jobs.Load()
 	return min(max(unusedBytes, l.getShareBytes(ingestionPercent)), l.getShareBytes(maxIngestionPercent)) * limitPercent / 100
+}
+
+// getOverheadBytes returns the memory of r that no account with a share has. The caller holds the mutex, or a standby's lock.
+func (r *Region) getOverheadBytes() int64 {
+	return r.engine.config.RegionBytes + r.requestIDs.GetOverheadBytes()
 }
 
 // selectRequestWindow returns how long to remember request ids that take requestBytes.

@@ -227,7 +227,7 @@ func (s *scheduler) advanceTime() {
 	s.engine.isCompactionUrgent.Store(s.runningCounts[compactionJob] > 0 && s.engine.needsUrgentCompaction())
 	window := s.engine.selectRequestWindow(s.engine.memory.requestIDs.Load())
 	clusterTime, _ := s.engine.config.Clock.ReadTime()
-	var requestBytes int64
+	var requestBytes, overheadBytes int64
 	var stalled []stalledRegion
 	for _, r := range s.engine.listRegions() {
 		if lag := r.expiry.advanceClock(); lag >= maxClockLag.Microseconds() {
@@ -236,11 +236,13 @@ func (s *scheduler) advanceTime() {
 		r.schedule.writes.advanceTick(r.counters.writeCount.Load())
 		r.mutex.Lock()
 		requestBytes += r.requestIDs.ExpireEntries(tickInterval, window, clusterTime)
+		overheadBytes += r.getOverheadBytes()
 		r.pending.shrinkRing()
 		r.mutex.Unlock()
 	}
 	s.startClockCommits(stalled)
 	s.engine.memory.requestIDs.Store(requestBytes)
+	s.engine.memory.regionOverhead.Store(overheadBytes)
 	s.engine.results.ExpireResults(tickInterval)
 	s.engine.memory.overdrafts.Store(s.engine.memory.overdrafts.Load() * 15 / 16)
 	if getReplayBytes := s.engine.config.GetReplayBytes; getReplayBytes != nil {

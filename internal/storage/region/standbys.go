@@ -157,6 +157,7 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 	for clock.WaitForTick(ctx, tickInterval) {
 		var warmings []func()
 		var request merge.Request
+		var overheadBytes int64
 		s.visitEntries(ctx, func(entry *standbyEntry) {
 			entry.idleTime += tickInterval
 			if entry.idleTime > StandbyLifetime {
@@ -165,6 +166,7 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 			}
 			s.expireRequests(entry)
 			r, keys := entry.region, entry.hotKeys
+			overheadBytes += r.getOverheadBytes()
 			if entry.warmManifest != r.manifest {
 				warmings = append(warmings, func() { r.WarmPartly(ctx) })
 			}
@@ -173,6 +175,7 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 			}
 			entry.warmManifest, entry.hotKeys = r.manifest, nil
 		})
+		s.engine.memory.standbyOverhead.Store(overheadBytes)
 		// No lock is held, so a promotion does not wait for these reads.
 		for _, warm := range warmings {
 			if ctx.Err() == nil {

@@ -1,0 +1,31 @@
+package mutants_test
+
+func init() { mutants = append(mutants, replayMutants...) }
+
+var replayMutants = []mutant{
+	{
+		"replay: a group evicts the regions that exceed the capacity",
+		"replication/wal/replay_group.go", "keptCount > 1 && g.GetBufferedBytes() > g.capacityBytes", "false",
+		"replication/wal", "ReplayGroupsKeepToTheirCapacity",
+	},
+	{
+		"replay: a region fetches the segments that its group has not read",
+		"replication/wal/group_member.go", "!m.group.isRead[segmentKey{incarnation, getSpan(segment)}]", "false",
+		"replication/wal", "ReplayGroupsKeepToTheirCapacity",
+	},
+	{
+		"replay: records that were taken are fetched again",
+		"replication/wal/group_member.go", "if part.records == nil {", "if false {",
+		"replication/wal", "WaitingReplaysShareOneRead",
+	},
+	{
+		"replay: a replay waits while the write buffers are full",
+		"storage/region/replay_admission.go", "for !e.hasReplayMemory() {", "for false {",
+		"storage/region", "ReplaysWaitForMemory",
+	},
+	{
+		"replay: no replay waits for the memory of undecided regions",
+		"storage/region/replay_admission.go", "r.GetUndecidedLog() != 0", "false",
+		"storage/region", "UndecidedRegionsDoNotBlock",
+	},
+}
