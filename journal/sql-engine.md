@@ -70,11 +70,9 @@ A third review, of the changes for speed, ran the seeds 139000 to 139024, and 2,
 
 A fourth review ran about 50 recursive queries, and 100 statements on cursors, savepoints and implicit transactions. It found [W1190](bug-W1190-cursor-returns-other-settings.md). An endless recursion ended by its timeout or its budget.
 
-These remain:
+Four differences that these reviews left were fixed after 0.6.0 ([W2006](bug-W2006-four-differences-from-postgresql.md)). These remain:
 
-- A recursive query whose first term has a length or a precision, such as `varchar(3)`, runs, where PostgreSQL requires the same of the second term. A cursor `WITH HOLD` reports an error at the `FETCH` that reaches it, not at the commit.
 - An error in a value that the result does not need depends on the plan, as it does in PostgreSQL.
 - `power` of a numeric is refused, because its scale differs between PostgreSQL's releases.
 - The most frequent refusals are `ROLLUP`, `count(t.*)`, `corr`, `ln`, `regexp_replace`, `to_char` of a number, and JSON. Django's `inspectdb` needs `WITH ORDINALITY`.
-- The catalog describes regiondb, so its sizes, roles and system objects differ. `indkey::int2[]` starts at 1 instead of 0.
-- A cursor starts its query at the first `FETCH`, or [`WITH HOLD`](bug-W980-held-cursor-uses-later-transaction.md) at `DECLARE`.
+- The catalog describes regiondb, so its sizes, roles and system objects differ.

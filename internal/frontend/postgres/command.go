@@ -56,9 +56,8 @@ func (c *connection) executeCommand(p *portal, maxRowCount int64) string {
 			panic(value.Errorf(value.NoActiveTransaction, "DECLARE CURSOR can only be used in transaction blocks"))
 		}
 		cursor := &portal{statement: &preparedStatement{Statement: p.statement.Statement, text: p.statement.text}, parameters: p.parameters, isHeld: isHeld}
-		if c.addPortal(tree.PortalName, cursor); isHeld { // Its query needs the now() and the time zone of this transaction.
-			c.advancePortal(cursor, 1)
-		}
+		c.addPortal(tree.PortalName, cursor)
+		c.openCursor(cursor)
 		return "DECLARE CURSOR"
 	case *ast.FetchStmt:
 		cursor := c.getPortal(tree.PortalName)

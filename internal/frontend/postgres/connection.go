@@ -279,8 +279,8 @@ func (c *connection) sendMessage(message pgproto3.BackendMessage) {
 
 func (c *connection) sendError(severity string, err error) {
 	failure := value.WrapError(value.SystemError, err)
-	if failure.Code == value.InternalError {
-		c.server.config.Logger.Error("SQL statement failed with an internal error", "error", failure.Message, "stack", failure.Cause)
+	if failure.Code == value.InternalError { // Only the caller gets the message, which may quote a value.
+		c.server.config.Logger.Error("SQL statement failed with an internal error", "stack", failure.Cause)
 	}
 	text := strings.ReplaceAll(strings.ToValidUTF8(failure.Message, "?"), "\x00", "?")
 	c.sendMessage(&pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: failure.Code, Message: text})

@@ -70,10 +70,10 @@ func TestTimeoutAppliesToEachFetch(t *testing.T) {
 		require.Equal(t, "1", runQuery(connection, "SET statement_timeout = '1s'; BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 1000); FETCH c"))
 		time.Sleep(time.Minute)
 		require.True(t, strings.HasSuffix(runQuery(connection, "FETCH ALL c"), ";1000"))
-		_, err := connection.Exec(t.Context(), "DECLARE slow CURSOR FOR SELECT * FROM readings; SET statement_timeout = 1").ReadAll()
+		_, err := connection.Exec(t.Context(), "DECLARE slow CURSOR FOR SELECT 0 UNION ALL SELECT meter_id FROM readings; SET statement_timeout = 1").ReadAll()
 		require.NoError(t, err)
 		f.KillServer(f.FindOwner("readings", nil))
-		_, err = connection.Exec(t.Context(), "FETCH slow").ReadAll()
+		_, err = connection.Exec(t.Context(), "FETCH 2 slow").ReadAll()
 		require.ErrorContains(t, err, "statement timeout (SQLSTATE 57014)")
 	})
 }

@@ -106,7 +106,7 @@ func TestQueriesAreListedCanceledAndLogged(t *testing.T) {
 		require.Equal(t, "billing|"+readOneRow, runQuery(admin, listQueries))
 		require.Equal(t, "t", runQuery(admin, cancelQuery))
 		require.Equal(t, "57014", <-result)
-		require.Regexp(t, `slow query.* client=billing .*duration_ms=\d{4} .*query="`+readOneRow, f.getLog())
+		require.Regexp(t, `slow query.* client=billing .*duration_ms=\d{4} .*sqlstate=57014 query="SELECT kwh FROM readings WHERE meter_id = \? AND time = \?"`, f.getLog())
 
 		startQuery()
 		require.Equal(t, "t", runQuery(f.openConnection(configs["billing"]), cancelQuery))

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"strconv"
 	"strings"
@@ -45,6 +46,8 @@ type portal struct {
 	scopeID       int64
 	// isHeld lets the portal outlast the commit of its transaction.
 	isHeld bool
+	// isOpening suspends the execution before its first row; see openCursor.
+	isOpening bool
 	// copyFormat is set for COPY.
 	copyFormat *copyFormat
 
@@ -195,7 +198,9 @@ func (c *connection) bindPortal(message *pgproto3.Bind) {
 		}
 	}
 	c.addPortal(message.DestinationPortal, p)
-	c.sendMessage(&pgproto3.BindComplete{})
+	if c.sendMessage(&pgproto3.BindComplete{}); message.DestinationPortal != "" && statement.command == nil {
+		c.openCursor(p)
+	}
 }
 
 // addPortal reserves the portal's statement again, because it keeps that in memory after a Close.
@@ -294,8 +299,12 @@ func (c *connection) hasOtherSettings(p *portal) bool {
 func (c *connection) runPortal(p *portal, suspend func(struct{}) bool) {
 	c.executionCount.Add(1)
 	defer c.executionCount.Add(-1)
-	p.tag, p.err = p.statement.Execute(p.conversion.Context, p.parameters, func(row []value.Value) error {
-		if p.isHeld && p.rowCount == 0 && !suspend(struct{}{}) { // DECLARE has run it up to here.
+	execute := p.statement.Execute
+	if p.isHeld {
+		execute = p.executeHeld
+	}
+	p.tag, p.err = execute(p.conversion.Context, p.parameters, func(row []value.Value) error {
+		if p.isOpening && !suspend(struct{}{}) {
 			return sql.ErrStopped
 		}
 		c.sendRow(p, row)
@@ -347,8 +356,12 @@ func (c *connection) finishPortal(p *portal) {
 		p.cancel(nil)
 	}
 	if p.duration >= slowQueryDuration {
+		code := "00000"
+		if p.err != nil && !errors.Is(p.err, sql.ErrStopped) { // Its message may quote a key or a value.
+			code = value.WrapError(value.SystemError, p.err).Code
+		}
 		c.server.config.Logger.Warn("slow query", "client", c.UserName, "pid", c.processID, "duration_ms", p.duration.Milliseconds(),
-			"row_count", p.rowCount, "error", p.err, "query", p.statement.text)
+			"row_count", p.rowCount, "sqlstate", code, "query", sql.RemoveConstants(p.statement.text))
 	}
 	p.duration = 0
 }

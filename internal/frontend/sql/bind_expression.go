@@ -35,6 +35,8 @@ type binder struct {
 	readsSettings bool
 	// collation is that of the first COLLATE. PostgreSQL fails where two different ones meet.
 	collation string
+	// modifiedTypes has the types that a cast has given a length, a precision or fields.
+	modifiedTypes []*value.Type
 }
 
 // enterLevel counts one level of recursion, until the result is called.
@@ -208,6 +210,8 @@ func (b *binder) castTo(e *expression, target *value.Type) *expression {
 	case target == function.AnyFormatted:
 		e = b.resolveUnknown(requireTyped(e))
 		return b.newCall(function.NewFormatter(e.resultType), e)
+	case target.Element != nil && isVector(e.resultType):
+		return b.castVector(e, target)
 	case e.resultType != value.Unknown:
 		return b.newCall(function.FindCast(e.resultType, target), e)
 	case e.operation == slotOperation:
@@ -300,6 +304,9 @@ func (b *binder) bindCast(s *scope, tree *ast.TypeCast) *expression {
 	})
 	if len(modifiers) == 0 {
 		return b.castTo(operand, target)
+	}
+	if !slices.Contains(b.modifiedTypes, target) {
+		b.modifiedTypes = append(b.modifiedTypes, target)
 	}
 	if target == value.IntervalType { // INTERVAL '15' MINUTE
 		unit := intervalFieldUnits[int(modifiers[0])]

@@ -30,7 +30,7 @@ func (b *binder) resolveFunction(name string, arguments []*expression) expressio
 	called, parameters, result := function.Resolve(name, getTypes(arguments))
 	call := expression{operation: callOperation, resultType: result, function: called}
 	for index, argument := range arguments {
-		call.arguments = append(call.arguments, b.castTo(argument, parameters[index]))
+		call.arguments = append(call.arguments, b.castArgument(name, argument, parameters[index]))
 	}
 	if index, isChecked := sampledArguments[name]; isChecked && index < len(arguments) && !arguments[index].isConstant {
 		sampled := call
@@ -155,7 +155,7 @@ func (b *binder) bindQuantifier(operator string, isAll bool, operand, array *exp
 		panic(value.Errorf(value.WrongObjectType, "ANY or ALL requires an array on its right side, not type %s", array.resultType))
 	}
 	comparison := b.resolveCall(operator, operand, newLiteral(elementType, value.Null))
-	operand, array = comparison.arguments[0], b.castTo(array, comparison.arguments[1].resultType.Array)
+	operand, array = comparison.arguments[0], b.castElements(array, comparison.arguments[1].resultType.Array)
 	if operator != "=" || !array.isConstant {
 		return b.buildExpression(expression{operation: anyOperation, resultType: value.Boolean, function: comparison.function, arguments: []*expression{operand, array}})
 	}

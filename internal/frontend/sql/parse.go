@@ -50,6 +50,24 @@ func Parse(text string) (statements []ParsedStatement, err error) {
 	return statements, nil
 }
 
+// RemoveConstants replaces each string and number by ?, and drops comments, so that a log holds no erased value. Parse must have accepted text.
+func RemoveConstants(text string) string {
+	var redacted strings.Builder
+	s := scanner{rest: text}
+	for next := s.readToken(); next.kind != endToken; next = s.readToken() {
+		if redacted.Len() > 0 && len(text) > len(s.fromToken) {
+			redacted.WriteByte(' ')
+		}
+		text = s.rest
+		if next.kind == stringToken || next.kind == numberToken {
+			redacted.WriteByte('?')
+		} else {
+			redacted.WriteString(s.fromToken[:len(s.fromToken)-len(s.rest)])
+		}
+	}
+	return redacted.String()
+}
+
 func newDepthError() *value.Error {
 	return value.Errorf(value.StatementTooComplex, "the statement is nested more than %d levels deep", maxDepth)
 }

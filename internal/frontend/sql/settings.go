@@ -3,7 +3,6 @@ package sql
 import (
 	"fmt"
 	"maps"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/multigres/multigres/go/common/parser/ast"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
-	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
 
 // A setting is a configuration parameter.
@@ -118,8 +116,8 @@ func formatTimeout(timeout time.Duration) string {
 
 // parseSessionZone also accepts a number of hours east of Greenwich, and returns the zone's name for SHOW.
 func parseSessionZone(text string) (*time.Location, string) {
-	if hours, err := strconv.Atoi(text); err == nil && math.Abs(float64(hours)) <= 12 {
-		return time.FixedZone(timezone.FormatOffset(3600*hours), 3600*hours), strings.Replace(fmt.Sprintf("<%+03d>%+03d", hours, -hours), ">+00", ">-00", 1)
+	if hours, err := strconv.Atoi(text); err == nil {
+		text = strings.Replace(fmt.Sprintf("<%+03d>%+03d", hours, -hours), ">+00", ">-00", 1)
 	}
 	refuseIf(text == "Z" || text == "z", `time zone "Z"`)
 	location := value.FindLocation(text)

@@ -87,6 +87,9 @@ func (s *Statement) FormatSettings() string {
 	return fmt.Sprintf("%q", s.session.current.values)
 }
 
+// ReadsTables reports whether a write can change the statement's result.
+func (s *Statement) ReadsTables() bool { return s.query != nil && len(s.query.tables) > 0 }
+
 // ErrStopped is the error with which emit ends an execution that has not failed.
 var ErrStopped = errors.New("the caller needs no more rows")
 

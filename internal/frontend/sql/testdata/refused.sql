@@ -15,6 +15,11 @@ SELECT 1 INTERSECT ALL SELECT 1
 SELECT 1 EXCEPT ALL SELECT 1
 WITH RECURSIVE a AS (SELECT * FROM feeders), feeders AS (SELECT 1) SELECT * FROM a
 WITH RECURSIVE a(n) AS (SELECT 1 UNION SELECT n FROM (SELECT * FROM a) s) SELECT * FROM a
+WITH RECURSIVE a(s) AS (SELECT 'a'::varchar(3) UNION SELECT (s || 'b')::varchar FROM a WHERE length(s) < 5) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT 1::numeric(3, 1) UNION SELECT (n + 1)::numeric(3, 2) FROM a WHERE n < 5) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT coalesce(x, x) FROM (VALUES (1::numeric(3))) v (x) UNION SELECT n + 1 FROM a WHERE n < 5) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT ARRAY['a'::varchar(1)] UNION SELECT ARRAY['ab'::varchar] FROM a) SELECT * FROM a
+WITH RECURSIVE a(n) AS (SELECT interval '1' DAY UNION SELECT n + n FROM a WHERE n < '9 days') SELECT * FROM a
 SELECT * FROM generate_series(1, 2) WITH ORDINALITY
 SELECT 1 + generate_series(1, 2)
 SELECT count(*), generate_series(1, 2)

@@ -12,7 +12,7 @@ import (
 
 var (
 	zoneNamePattern    = regexp.MustCompile(`^[A-Z][\w+-]*(/[A-Z][\w+-]*)+$`)
-	posixOffsetPattern = regexp.MustCompile(`^(?i:UTC|GMT)?([-+])(\d\d?(?::\d\d)?)$`)
+	posixOffsetPattern = regexp.MustCompile(`^(?i:UTC|GMT|<[-+]\d\d>)?([-+])(\d\d?(?::\d\d)?)$`)
 	// locations caches FindLocation, whose valid arguments are a finite set.
 	locations sync.Map
 )
