@@ -1,6 +1,6 @@
 # L360: with `--journal-dir`, a start without the data disks dropped the logs
 
-Status: fixed.
+Status: fixed. [Provisional disks](provisional-disks.md) have since replaced this guard.
 
 **Found by** a [review of the storage engine](review-of-0.6.0-storage.md), before a release had the flag.
 
@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A server with a used journal refuses a data directory that has neither `identity.json` nor `files/`.
 
-**Test.** `TestUsedJournalRefusesAnEmptyDataDirectory`.
+**Test.** Now `TestNoStartOnOtherDirectoriesLosesAWrite`.
 
 **Cost.** A server cannot tell a missing mount from a replaced disk, so an operator creates `files/` on the latter.

@@ -20,7 +20,6 @@ const maxAbandonmentWait = 5 * time.Second
 
 // storedDeclaration is what remains to do after storeDeclaration.
 type storedDeclaration struct {
-	consequence string
 	// losesData is set if the operator has accepted that writes can be lost.
 	losesData bool
 	// coversAbsentServer is set if a named server is down, or another one is declared gone. Otherwise
@@ -28,8 +27,8 @@ type storedDeclaration struct {
 	coversAbsentServer bool
 	// servers is in the order of the declaration's names.
 	servers []*pb.Server
-	// maxIncarnation is the highest one at the assessment. Later disks are not part of the loss.
-	maxIncarnation uint64
+	// scope is the same for all attempts of the request.
+	scope *pb.DeclarationScope
 }
 
 // newServerRequest returns the part of request for its server at index, since a request id permits
@@ -70,7 +69,7 @@ func (a *admin) applyDeclaration(ctx context.Context, request *pb.AdminRequest, 
 	if err == nil && !isFinal && stored.losesData {
 		err = a.abandonMissingData(ctx, stored)
 	}
-	return stored.consequence, a.finalizeOutcome(ctx, last, err)
+	return stored.scope.Proposal.Consequence, a.finalizeOutcome(ctx, last, err)
 }
 
 // awaitReportsOrFences returns when each live server of names has answered, is fenced, or is marked
@@ -102,8 +101,9 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 		return stored, err
 	}
 	assessed := a.tracker.directory.ListServers()
+	var maxIncarnation uint64
 	for _, server := range assessed {
-		stored.maxIncarnation = max(stored.maxIncarnation, server.Incarnation)
+		maxIncarnation = max(maxIncarnation, server.Incarnation)
 	}
 	for _, name := range declaration.Names {
 		server, err := a.findServer(name)
@@ -123,14 +123,21 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 	if err := noderpc.CheckDeclaration(declaration, proposal); err != nil && !isRepeated {
 		return stored, err
 	}
-	stored.consequence, stored.losesData = proposal.Consequence, proposal.Declaration.AcceptDataLoss && declaration.AcceptDataLoss
+	stored.scope, err = resolveOnce(ctx, a, request.RequestId, func() (*pb.DeclarationScope, error) {
+		return &pb.DeclarationScope{MaxIncarnation: maxIncarnation, Proposal: proposal, AcceptsDisks: len(listProvisionalServers(stored.servers)) > 0}, nil
+	})
+	if err != nil {
+		return stored, err
+	}
+	maxIncarnation = stored.scope.MaxIncarnation
+	stored.losesData = declaration.AcceptDataLoss && (proposal.Declaration.AcceptDataLoss || stored.scope.Proposal.Declaration.AcceptDataLoss)
 	stored.coversAbsentServer = slices.ContainsFunc(assessed, (*pb.Server).GetIsDeclaredGone) ||
 		slices.ContainsFunc(stored.servers, func(server *pb.Server) bool { return !server.Live })
 	if stored.losesData && stored.coversAbsentServer && !isRepeated {
 		if err := a.markFollowersIncomplete(ctx); err != nil {
 			return stored, err
 		}
-		if err := a.acceptLossOfGoneServers(ctx, assessed, stored.maxIncarnation); err != nil {
+		if err := a.acceptLossOfGoneServers(ctx, assessed, maxIncarnation); err != nil {
 			return stored, err
 		}
 	}
@@ -138,11 +145,13 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 		part := newServerRequest(request, index)
 		err := a.getRequestStore(part).UpdateServer(ctx, server.Id, func(current *pb.Server) error {
 			switch {
+			case server.Live && current.DiskIncarnation <= maxIncarnation:
+				current.FormerDisks = nil
 			case server.Live: // Only the marker is stored.
-			case current.Incarnation != server.Incarnation:
+			case current.Incarnation > maxIncarnation:
 				return rpc.Errorf(rpc.CodeInvalid, "server %q has started again; check the status before you declare it gone", server.Name)
 			case declaration.AcceptDataLoss:
-				current.IsDeclaredGone, current.DataLossAccepted, current.MaxAcceptedIncarnation = true, true, stored.maxIncarnation
+				current.IsDeclaredGone, current.DataLossAccepted, current.MaxAcceptedIncarnation = true, true, maxIncarnation
 			default:
 				current.IsDeclaredGone = true
 			}
@@ -155,6 +164,8 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 			a.events.recordEvent("accept-data-loss", server.Name, "an operator declared the copies on %s lost", server.Name)
 		} else if !server.Live {
 			a.events.recordEvent("declare-gone", server.Name, "an operator declared %s gone", server.Name)
+		} else if server.IsProvisional() && server.DiskIncarnation <= maxIncarnation {
+			a.events.recordEvent("accept-disks", server.Name, "an operator declared the former disks of %s gone", server.Name)
 		}
 	}
 	return stored, a.tracker.mirror.Sync(ctx)
@@ -168,7 +179,7 @@ func (a *admin) acceptLossOfGoneServers(ctx context.Context, assessed []*pb.Serv
 			continue
 		}
 		err := a.store.UpdateServer(ctx, server.Id, func(current *pb.Server) error {
-			if current.Incarnation == server.Incarnation {
+			if current.Incarnation == server.Incarnation && server.Incarnation <= maxIncarnation {
 				current.DataLossAccepted, current.MaxAcceptedIncarnation = true, maxIncarnation
 			}
 			return nil

@@ -75,17 +75,23 @@ func (r *statusReporter) addProposal(ctx context.Context, status *pb.ClusterStat
 func (r *statusReporter) assessDeclaration(ctx context.Context, servers []*pb.Server) (*pb.DeclarationProposal, error) {
 	isGone := func(serverID uint64) bool {
 		server := r.tracker.directory.GetServer(serverID)
-		return server == nil || server.IsGone() || slices.ContainsFunc(servers, func(named *pb.Server) bool { return named.Id == serverID })
+		return server == nil || server.IsGone() || slices.ContainsFunc(servers, func(named *pb.Server) bool { return named.Id == serverID && !named.Live })
 	}
 	copies, err := r.countRemainingCopies(ctx, isGone)
 	if err != nil {
 		return nil, err
 	}
+	provisional, isAwaited := listProvisionalServers(servers), false
+	if len(provisional) > 0 {
+		if isAwaited, err = r.awaitsFormerDisks(ctx, provisional); err != nil {
+			return nil, err
+		}
+	}
 	proposal := &pb.DeclarationProposal{Declaration: &pb.DeclareGone{}}
 	for _, server := range servers {
 		proposal.Declaration.Names = append(proposal.Declaration.Names, server.Name)
 	}
-	switch liveIndex := slices.IndexFunc(servers, (*pb.Server).GetLive); {
+	switch liveIndex := slices.IndexFunc(servers, func(server *pb.Server) bool { return server.Live && (isAwaited || !server.IsProvisional()) }); {
 	case liveIndex >= 0:
 		proposal.Declaration.AcceptDataLoss = true
 		proposal.Consequence = fmt.Sprintf("Acknowledged writes can be lost: %s is live, so the declaration drops the files and log records "+
@@ -98,6 +104,9 @@ func (r *statusReporter) assessDeclaration(ctx context.Context, servers []*pb.Se
 			proposal.Consequence += " Make sure that these servers are stopped, and not only unreachable: " +
 				"together they can go on serving regions that then have a second owner."
 		}
+	case len(provisional) > 0:
+		proposal.Consequence = "The present disks have a copy of every file and log, and then take writes. " +
+			"Nothing is lost, unless these servers later return to their former disks together."
 	default:
 		proposal.Consequence = fmt.Sprintf("Every acknowledged write was also stored on at least %s. "+
 			"Nothing is lost, unless all those other disks were damaged or replaced by older copies.", english.Plural(copies.minCount, "other server", ""))

@@ -128,6 +128,9 @@ func (l *leader) startDueTasks(c clusterView) {
 		if server.State == pb.Server_STATE_REMOVING {
 			l.tasks.startTask("remove server", id, l.balancer.removeServer)
 		}
+		if server.Live && server.IsProvisional() {
+			l.tasks.startTask("accept disks", 0, l.admin.acceptDisks)
+		}
 		if server.DataLossAccepted && len(c.regionsByHolder[id]) > 0 {
 			l.tasks.startTask("abandon files", id, l.admin.abandonFiles)
 		}

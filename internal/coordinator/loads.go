@@ -35,7 +35,7 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 	m.tracker.viewCluster(func(c clusterView) {
 		servers, regionCount = m.tracker.directory.ListServers(), len(c.Regions)
 		for _, server := range servers {
-			if server.Live && !slices.Contains(suspects, server.Incarnation) {
+			if server.Live && !server.IsProvisional() && !slices.Contains(suspects, server.Incarnation) {
 				candidates = append(candidates, &planning.Candidate{
 					Server: server, Load: planning.Load{RegionCount: len(c.regionsByOwner[server.Incarnation])}, ReturningCount: len(c.displacedRegions[server.Id]),
 				})

@@ -15,7 +15,7 @@ import (
 // that each of their holders reports absent or is declared to have lost. Nothing readable is dropped.
 // That is the whole effect of a declaration on a live server, such as one on a replaced disk.
 func (a *admin) abandonMissingData(ctx context.Context, stored storedDeclaration) error {
-	accepted := wal.Acceptance{MaxIncarnation: stored.maxIncarnation, PrepareLoss: a.markFollowersIncomplete}
+	accepted := wal.Acceptance{MaxIncarnation: stored.scope.MaxIncarnation, PrepareLoss: a.markFollowersIncomplete}
 	for _, server := range stored.servers {
 		accepted.ServerIDs = append(accepted.ServerIDs, server.Id)
 	}
@@ -44,7 +44,7 @@ func (a *admin) abandonMissingData(ctx context.Context, stored storedDeclaration
 	first := stored.servers[0]
 	if logCount > 0 || fileCount > 0 {
 		a.events.recordEvent("accept-data-loss", first.Name, "an operator accepted the loss of %d files and of records of %d logs", fileCount, logCount)
-	} else if err == nil && !stored.coversAbsentServer {
+	} else if err == nil && !stored.coversAbsentServer && !stored.scope.AcceptsDisks {
 		return rpc.Errorf(rpc.CodeInvalid, "server %q is live, and all its data is present, or may be on another server", first.Name)
 	}
 	return err

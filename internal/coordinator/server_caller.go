@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -35,6 +37,8 @@ func callServer[Request, Response any](ctx context.Context, caller *serverCaller
 }
 
 func (c *serverCaller) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
+	request = proto.CloneOf(request)
+	request.AcceptsDisks = true
 	report, err := callServer(ctx, c, incarnation, noderpc.GetServerReport.Call, request)
 	if err == nil && report.Incarnation != incarnation {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "report has incarnation=%d, expected %d", report.Incarnation, incarnation)

@@ -194,6 +194,7 @@ func TestRestoreKeepsTheRowsIfEveryDiskOfTheSnapshotWasEmptied(t *testing.T) {
 		for _, name := range names {
 			f.StartServer(name)
 		}
+		require.NoError(t, f.declareGone(true, names...))
 		_, err := f.callAdmin(newCreateRequest(1))
 		require.NoError(t, err)
 		f.writeRows("new")

@@ -113,7 +113,7 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 	if traffic := r.traffic.Load(); traffic != nil {
 		status.Traffic = *traffic
 	}
-	var blockers []blocker
+	blockers := []blocker{r.tracker.newProvisionalBlocker()}
 	r.tracker.viewCluster(func(c clusterView) {
 		machineCount := c.countLiveMachines()
 		canWrite := machineCount >= placement.ReplicaCount

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 )
 
 // The disk id says whose acknowledgments a journal has, so it stays with the journal. A separate journal
@@ -36,36 +36,54 @@ func (s *Server) lockJournalDirectory() error {
 }
 
 // checkJournalLocation refuses a start that would not find the journal of the data directory. It
-// claims a new data directory for a separate journal.
-func (s *Server) checkJournalLocation(clusterID uint64) error {
+// reports whether an earlier start has marked the data directory as one with a separate journal.
+func (s *Server) checkJournalLocation(expected identity) (isSeparate bool, _ error) {
 	disk, dataDirectory, journalDirectory := s.config.FS, s.config.DataDirectory, s.config.JournalDirectory
-	path := filepath.Join(dataDirectory, identityFileName)
-	claimed := identity{Version: separateJournalVersion, ClusterID: clusterID, ServerName: s.config.Record.Name}
-	_, err := readDiskIdentity(disk, path, claimed)
+	expected.Version = separateJournalVersion
+	stored, err := readIdentity(disk, filepath.Join(dataDirectory, identityFileName), expected)
 	if journalDirectory == "" {
-		if err == nil {
-			return fmt.Errorf("the journal of %s is in another directory: pass that as --journal-dir, or move its log/ and %s here", dataDirectory, identityFileName)
+		if stored != nil {
+			return true, fmt.Errorf("the journal of %s is in another directory: pass that as --journal-dir, or move its log/ and %s here", dataDirectory, identityFileName)
 		}
-		return nil // claimDataDirectory checks the identity.
+		return false, nil // claimDirectories checks the identity.
 	}
-	if journalNames, _ := disk.ListDirectory(filepath.Join(dataDirectory, logDirectoryName)); len(journalNames) > 0 {
-		return fmt.Errorf("%s has a journal: omit --journal-dir, or first move its log/ and %s to %s", dataDirectory, identityFileName, journalDirectory)
+	if s.hasJournal(dataDirectory) {
+		return false, fmt.Errorf("%s has a journal: omit --journal-dir, or first move its log/ and %s to %s", dataDirectory, identityFileName, journalDirectory)
 	}
 	if s.GetClusterVersion() < clusterversion.V4 {
-		return errors.New("--journal-dir needs cluster version 4: run `regiondb upgrade finalize`")
+		return false, errors.New("--journal-dir needs cluster version 4: run `regiondb upgrade finalize`")
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		// With the journal's disk id, the server would flush into an empty mount point, and the logs would be deleted.
-		filesDirectory := filepath.Join(dataDirectory, filesDirectoryName)
-		journalNames, _ := disk.ListDirectory(s.config.getLogDirectory())
-		if _, err := disk.ListDirectory(filesDirectory); errors.Is(err, fs.ErrNotExist) && len(journalNames) > 0 {
-			return fmt.Errorf("--journal-dir %s has a journal, but --data-dir is empty: mount its disk or, if that was replaced, create %s", journalDirectory, filesDirectory)
+	if err != nil {
+		return false, fmt.Errorf("--journal-dir needs a data directory that is new, or whose log/ and %s were moved to %s: %w", identityFileName, journalDirectory, err)
+	}
+	return stored != nil, nil
+}
+
+func (s *Server) hasJournal(directory string) bool {
+	names, _ := s.config.FS.ListDirectory(filepath.Join(directory, logDirectoryName))
+	return len(names) > 0
+}
+
+// copySentinels fetches the sentinels that a move of log/ from formerDirectory has left there. Call
+// removeOriginals once the journal's identity names the new directory: they are obsolete from then on.
+//
+// Release 0.6.0 stored no formerDirectory. If isSeparate, it has already run on the moved journal.
+func (s *Server) copySentinels(formerDirectory string, isSeparate bool) (removeOriginals func(), _ error) {
+	disk, source := s.config.FS, cmp.Or(formerDirectory, s.config.DataDirectory)
+	// A directory with a journal is the present one, or the original of a copy.
+	if _, err := disk.ListDirectory(source); err != nil || s.hasJournal(source) || !s.hasJournal(s.config.getJournalDirectory()) {
+		return func() {}, nil
+	}
+	sourceLog := filepath.Join(source, logDirectoryName)
+	removeOriginals = func() {
+		if err := logstore.RemoveSentinels(disk, sourceLog); err != nil {
+			s.logger.Warn("the sentinels of the moved journal stay in its former directory", "directory", source, "error", err)
 		}
-		return writeJSONFile(disk, path, claimed)
-	} else if err != nil {
-		return fmt.Errorf("--journal-dir needs a data directory that is new, or whose log/ and %s were moved to %s: %w", identityFileName, journalDirectory, err)
 	}
-	return nil
+	if formerDirectory == "" && isSeparate {
+		return removeOriginals, nil
+	}
+	return removeOriginals, logstore.CopySentinels(disk, sourceLog, s.config.getLogDirectory())
 }
 
 // getDiskImpairment says why the disk of the files or that of the journal takes no writes, or returns "".

@@ -1,14 +1,15 @@
 package server_test
 
 import (
+	"cmp"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -69,27 +70,50 @@ func TestJournalDirectoryNeedsClusterVersion4(t *testing.T) {
 	})
 }
 
-// The recovery would flush into the empty mount points, and then delete the logs.
-func TestUsedJournalRefusesAnEmptyDataDirectory(t *testing.T) {
-	dataDirectory := memcluster.DataDirectory
-	configure := func(config *server.Config) { config.JournalDirectory, config.DataDirectory = "/journal", dataDirectory }
+func listSentinels(t *testing.T, disk vfs.FS, directory string) []string {
+	names, err := disk.ListDirectory(directory)
+	require.NoError(t, err)
+	return logstore.SelectSentinels(names, "log")
+}
+
+func TestSentinelsFollowEachMoveOfTheJournal(t *testing.T) {
+	const name = "server-1"
+	var journalDirectory string
+	configure := func(config *server.Config) { config.JournalDirectory = journalDirectory }
 	runCluster(t, memcluster.Options{ServerCount: 3, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
-		names := []string{"server-1", "server-2", "server-3"}
-		expectedRows := f.putRows(3, "unflushed")
-		for _, name := range names {
+		source := memcluster.DataDirectory
+		for _, journalDirectory = range []string{"/journal", "/second-journal", ""} {
+			target := cmp.Or(journalDirectory, memcluster.DataDirectory)
+			f.putRows(3, target)
 			f.KillServer(name)
-		}
-		dataDirectory = "/unmounted"
-		for _, name := range slices.Repeat(names, 2) {
-			f.SpawnServer(name)
-			require.ErrorContains(t, f.AwaitServer(name), "create /unmounted/files")
-			f.KillServer(name)
-		}
-		require.NoError(t, f.Disks[names[0]].CreateDirectory("/unmounted/files"))
-		for _, name := range names {
+			disk := f.Disks[name]
+			sentinels := listSentinels(t, disk, source)
+			require.NotEmpty(t, sentinels)
+			moveJournal(t, disk, source, target)
 			f.StartServer(name)
-			dataDirectory = memcluster.DataDirectory
+			require.Subset(t, listSentinels(t, disk, target), sentinels)
+			require.Empty(t, listSentinels(t, disk, source))
+			source = target
 		}
-		require.Equal(t, expectedRows, f.scanTable())
+	})
+}
+
+func TestCopyOfADirectoryLeavesTheSentinelsOfTheOriginal(t *testing.T) {
+	const name = "server-1"
+	dataDirectory := memcluster.DataDirectory
+	configure := func(config *server.Config) { config.DataDirectory = dataDirectory }
+	runCluster(t, memcluster.Options{ServerCount: 3, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+		f.putRows(3, "unflushed")
+		f.KillServer(name)
+		disk := f.Disks[name]
+		sentinels := listSentinels(t, disk, dataDirectory)
+		journalNames, err := disk.ListDirectory(dataDirectory + "/log")
+		require.NoError(t, err)
+		moveJournal(t, disk, dataDirectory, "/copy")
+		_, err = disk.CreateFile(filepath.Join(dataDirectory, "log", journalNames[0]))
+		require.NoError(t, err)
+		dataDirectory = "/copy"
+		f.StartServer(name)
+		require.Equal(t, sentinels, listSentinels(t, disk, memcluster.DataDirectory))
 	})
 }

@@ -24,7 +24,7 @@ func (c *clusterIdentity) recordJoin(clusterID uint64) {
 	c.joined.Store(clusterID)
 }
 
-// loadStoredClusterID leaves any error to claimDataDirectory.
+// loadStoredClusterID leaves any error to claimDirectories.
 func (s *Server) loadStoredClusterID() {
 	file, err := s.config.FS.OpenReadOnlyFile(filepath.Join(s.config.DataDirectory, identityFileName))
 	if err != nil {

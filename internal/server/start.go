@@ -168,17 +168,18 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk, err := s.claimDataDirectory(ctx, clusterID)
+	disks, err := s.claimDirectories(ctx, clusterID)
 	if err != nil {
 		return nil, err
 	}
 	s.clusterIdentity.recordJoin(clusterID)
-	if err := s.openLogStore(ctx, disk); err != nil {
+	if err := s.openLogStore(ctx, disks.journal); err != nil {
 		return nil, err
 	}
 	record := proto.CloneOf(s.config.Record)
 	record.ProcessId, record.Version = s.processID, cmp.Or(record.Version, clusterversion.GetOwnVersion())
-	record.DiskId = disk.ID
+	record.DiskId, record.DataDiskId = disks.journal.ID, disks.data.ID
+	record.DiskCreationRevision = max(disks.journal.CreationRevision, disks.data.CreationRevision)
 	record, err = s.registerIncarnation(ctx, record)
 	if err != nil {
 		return nil, err

@@ -66,8 +66,8 @@ func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb
 		return nil, nil, err
 	}
 	registered.DiskIncarnation = registered.Incarnation
-	if previous != nil && previous.DiskId == registered.DiskId {
-		registered.DiskIncarnation = previous.DiskIncarnation
+	if previous != nil {
+		compareDisks(registered, previous)
 	}
 	txn := &Txn{}
 	if server.Incarnation == 0 && server.BootId != "" {

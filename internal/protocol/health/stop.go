@@ -83,7 +83,7 @@ func cannotWrite(status *pb.ServerStatus) bool {
 }
 
 func remainsAfterStop(server *pb.Server, stoppedName string) bool {
-	return server.GetLive() && server.Name != stoppedName && server.State != pb.Server_STATE_REMOVING
+	return server.GetLive() && !server.IsProvisional() && server.Name != stoppedName && server.State != pb.Server_STATE_REMOVING
 }
 
 func checkServerStop(status *pb.ClusterStatus, name string) (causes []string) {

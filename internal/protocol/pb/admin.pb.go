@@ -1027,6 +1027,69 @@ func (x *RequestHorizon) GetRevision() int64 {
 	return 0
 }
 
+// DeclarationScope is what the first permitted attempt of a declare_gone request assessed.
+type DeclarationScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest incarnation of any server. Later processes and disks are no part of the declaration.
+	MaxIncarnation uint64               `protobuf:"varint,1,opt,name=max_incarnation,json=maxIncarnation,proto3" json:"max_incarnation,omitempty"`
+	Proposal       *DeclarationProposal `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// A named server was provisional.
+	AcceptsDisks  bool `protobuf:"varint,3,opt,name=accepts_disks,json=acceptsDisks,proto3" json:"accepts_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclarationScope) Reset() {
+	*x = DeclarationScope{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclarationScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclarationScope) ProtoMessage() {}
+
+func (x *DeclarationScope) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclarationScope.ProtoReflect.Descriptor instead.
+func (*DeclarationScope) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeclarationScope) GetMaxIncarnation() uint64 {
+	if x != nil {
+		return x.MaxIncarnation
+	}
+	return 0
+}
+
+func (x *DeclarationScope) GetProposal() *DeclarationProposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *DeclarationScope) GetAcceptsDisks() bool {
+	if x != nil {
+		return x.AcceptsDisks
+	}
+	return false
+}
+
 // AdminOutcome is the stored outcome of a request: empty if it made its change.
 type AdminOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1039,7 +1102,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1114,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1127,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdminOutcome) GetCode() uint32 {
@@ -1092,7 +1155,7 @@ type RangeDeletion struct {
 
 func (x *RangeDeletion) Reset() {
 	*x = RangeDeletion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1167,7 @@ func (x *RangeDeletion) String() string {
 func (*RangeDeletion) ProtoMessage() {}
 
 func (x *RangeDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1180,7 @@ func (x *RangeDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeDeletion.ProtoReflect.Descriptor instead.
 func (*RangeDeletion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeDeletion) GetStartKey() []byte {
@@ -1147,7 +1210,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1222,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1235,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateTable) GetFamilies() []*Family {
@@ -1237,7 +1300,7 @@ type AlterTable struct {
 
 func (x *AlterTable) Reset() {
 	*x = AlterTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1312,7 @@ func (x *AlterTable) String() string {
 func (*AlterTable) ProtoMessage() {}
 
 func (x *AlterTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1325,7 @@ func (x *AlterTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
 func (*AlterTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AlterTable) GetSetFamilies() []*Family {
@@ -1354,7 +1417,7 @@ type TableDefinition struct {
 
 func (x *TableDefinition) Reset() {
 	*x = TableDefinition{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1429,7 @@ func (x *TableDefinition) String() string {
 func (*TableDefinition) ProtoMessage() {}
 
 func (x *TableDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1442,7 @@ func (x *TableDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDefinition.ProtoReflect.Descriptor instead.
 func (*TableDefinition) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableDefinition) GetTableId() uint64 {
@@ -1412,7 +1475,7 @@ type RegionKey struct {
 
 func (x *RegionKey) Reset() {
 	*x = RegionKey{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1487,7 @@ func (x *RegionKey) String() string {
 func (*RegionKey) ProtoMessage() {}
 
 func (x *RegionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1500,7 @@ func (x *RegionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionKey.ProtoReflect.Descriptor instead.
 func (*RegionKey) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionKey) GetKey() []byte {
@@ -1458,7 +1521,7 @@ type MoveRegion struct {
 
 func (x *MoveRegion) Reset() {
 	*x = MoveRegion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1533,7 @@ func (x *MoveRegion) String() string {
 func (*MoveRegion) ProtoMessage() {}
 
 func (x *MoveRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1546,7 @@ func (x *MoveRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRegion.ProtoReflect.Descriptor instead.
 func (*MoveRegion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveRegion) GetKey() []byte {
@@ -1513,7 +1576,7 @@ type MaintainRegions struct {
 
 func (x *MaintainRegions) Reset() {
 	*x = MaintainRegions{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1588,7 @@ func (x *MaintainRegions) String() string {
 func (*MaintainRegions) ProtoMessage() {}
 
 func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1601,7 @@ func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRegions.ProtoReflect.Descriptor instead.
 func (*MaintainRegions) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MaintainRegions) GetKey() []byte {
@@ -1581,7 +1644,7 @@ type PurgeDeleted struct {
 
 func (x *PurgeDeleted) Reset() {
 	*x = PurgeDeleted{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1656,7 @@ func (x *PurgeDeleted) String() string {
 func (*PurgeDeleted) ProtoMessage() {}
 
 func (x *PurgeDeleted) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1669,7 @@ func (x *PurgeDeleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeDeleted.ProtoReflect.Descriptor instead.
 func (*PurgeDeleted) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PurgeDeleted) GetStartKey() []byte {
@@ -1634,7 +1697,7 @@ type SetServerState struct {
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1709,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1722,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -1686,7 +1749,7 @@ type AcceptDataLoss struct {
 
 func (x *AcceptDataLoss) Reset() {
 	*x = AcceptDataLoss{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1761,7 @@ func (x *AcceptDataLoss) String() string {
 func (*AcceptDataLoss) ProtoMessage() {}
 
 func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1774,7 @@ func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLoss.ProtoReflect.Descriptor instead.
 func (*AcceptDataLoss) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptDataLoss) GetServer() string {
@@ -1733,7 +1796,7 @@ type DeclareGone struct {
 
 func (x *DeclareGone) Reset() {
 	*x = DeclareGone{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1808,7 @@ func (x *DeclareGone) String() string {
 func (*DeclareGone) ProtoMessage() {}
 
 func (x *DeclareGone) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1821,7 @@ func (x *DeclareGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareGone.ProtoReflect.Descriptor instead.
 func (*DeclareGone) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeclareGone) GetNames() []string {
@@ -1787,7 +1850,7 @@ type DeclarationProposal struct {
 
 func (x *DeclarationProposal) Reset() {
 	*x = DeclarationProposal{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1862,7 @@ func (x *DeclarationProposal) String() string {
 func (*DeclarationProposal) ProtoMessage() {}
 
 func (x *DeclarationProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1875,7 @@ func (x *DeclarationProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarationProposal.ProtoReflect.Descriptor instead.
 func (*DeclarationProposal) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclarationProposal) GetDeclaration() *DeclareGone {
@@ -1839,7 +1902,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1914,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1927,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetGrant) GetClient() string {
@@ -1901,7 +1964,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1976,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1989,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegionStatus) GetRoute() *Route {
@@ -2007,7 +2070,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2082,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2095,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ServerStatus) GetServer() *Server {
@@ -2118,7 +2181,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2193,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2206,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CoordinatorStatus) GetName() string {
@@ -2216,7 +2279,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2291,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2304,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetUnixMicroseconds() int64 {
@@ -2282,7 +2345,7 @@ type EventLog struct {
 
 func (x *EventLog) Reset() {
 	*x = EventLog{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2357,7 @@ func (x *EventLog) String() string {
 func (*EventLog) ProtoMessage() {}
 
 func (x *EventLog) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2370,7 @@ func (x *EventLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventLog.ProtoReflect.Descriptor instead.
 func (*EventLog) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EventLog) GetEvents() []*Event {
@@ -2365,7 +2428,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2440,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2453,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -2595,7 +2658,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2670,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2683,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HotKey) GetTable() string {
@@ -2665,7 +2728,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2740,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2753,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RepairStatus) GetRemainingBytes() uint64 {
@@ -2730,7 +2793,7 @@ type CompactionStatus struct {
 
 func (x *CompactionStatus) Reset() {
 	*x = CompactionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2805,7 @@ func (x *CompactionStatus) String() string {
 func (*CompactionStatus) ProtoMessage() {}
 
 func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2818,7 @@ func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus.ProtoReflect.Descriptor instead.
 func (*CompactionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompactionStatus) GetRemainingBytes() uint64 {
@@ -2803,7 +2866,7 @@ type ConsumerStatus struct {
 
 func (x *ConsumerStatus) Reset() {
 	*x = ConsumerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2878,7 @@ func (x *ConsumerStatus) String() string {
 func (*ConsumerStatus) ProtoMessage() {}
 
 func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2891,7 @@ func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerStatus.ProtoReflect.Descriptor instead.
 func (*ConsumerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConsumerStatus) GetTable() string {
@@ -2877,7 +2940,7 @@ type ClientLimit struct {
 
 func (x *ClientLimit) Reset() {
 	*x = ClientLimit{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2952,7 @@ func (x *ClientLimit) String() string {
 func (*ClientLimit) ProtoMessage() {}
 
 func (x *ClientLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2965,7 @@ func (x *ClientLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLimit.ProtoReflect.Descriptor instead.
 func (*ClientLimit) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClientLimit) GetName() string {
@@ -2929,7 +2992,7 @@ type TrafficSample struct {
 
 func (x *TrafficSample) Reset() {
 	*x = TrafficSample{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3004,7 @@ func (x *TrafficSample) String() string {
 func (*TrafficSample) ProtoMessage() {}
 
 func (x *TrafficSample) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3017,7 @@ func (x *TrafficSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSample.ProtoReflect.Descriptor instead.
 func (*TrafficSample) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrafficSample) GetOperations() []*OperationTraffic {
@@ -2977,7 +3040,7 @@ type OperationTraffic struct {
 
 func (x *OperationTraffic) Reset() {
 	*x = OperationTraffic{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3052,7 @@ func (x *OperationTraffic) String() string {
 func (*OperationTraffic) ProtoMessage() {}
 
 func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3065,7 @@ func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationTraffic.ProtoReflect.Descriptor instead.
 func (*OperationTraffic) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OperationTraffic) GetOperation() string {
@@ -3043,7 +3106,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3118,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3131,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -3090,7 +3153,7 @@ type CompactionStatus_Job struct {
 
 func (x *CompactionStatus_Job) Reset() {
 	*x = CompactionStatus_Job{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[36]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3165,7 @@ func (x *CompactionStatus_Job) String() string {
 func (*CompactionStatus_Job) ProtoMessage() {}
 
 func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[36]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3178,7 @@ func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus_Job.ProtoReflect.Descriptor instead.
 func (*CompactionStatus_Job) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26, 0}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *CompactionStatus_Job) GetTable() string {
@@ -3230,7 +3293,11 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\vv3_revision\x18\x04 \x01(\x04R\n" +
 	"v3Revision\",\n" +
 	"\x0eRequestHorizon\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"<\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"\x9e\x01\n" +
+	"\x10DeclarationScope\x12'\n" +
+	"\x0fmax_incarnation\x18\x01 \x01(\x04R\x0emaxIncarnation\x12<\n" +
+	"\bproposal\x18\x02 \x01(\v2 .regiondb.v1.DeclarationProposalR\bproposal\x12#\n" +
+	"\raccepts_disks\x18\x03 \x01(\bR\facceptsDisks\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
@@ -3444,152 +3511,154 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),         // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),        // 1: regiondb.v1.AdminResponse
 	(*ClusterTime)(nil),          // 2: regiondb.v1.ClusterTime
 	(*RequestHorizon)(nil),       // 3: regiondb.v1.RequestHorizon
-	(*AdminOutcome)(nil),         // 4: regiondb.v1.AdminOutcome
-	(*RangeDeletion)(nil),        // 5: regiondb.v1.RangeDeletion
-	(*CreateTable)(nil),          // 6: regiondb.v1.CreateTable
-	(*AlterTable)(nil),           // 7: regiondb.v1.AlterTable
-	(*TableDefinition)(nil),      // 8: regiondb.v1.TableDefinition
-	(*RegionKey)(nil),            // 9: regiondb.v1.RegionKey
-	(*MoveRegion)(nil),           // 10: regiondb.v1.MoveRegion
-	(*MaintainRegions)(nil),      // 11: regiondb.v1.MaintainRegions
-	(*PurgeDeleted)(nil),         // 12: regiondb.v1.PurgeDeleted
-	(*SetServerState)(nil),       // 13: regiondb.v1.SetServerState
-	(*AcceptDataLoss)(nil),       // 14: regiondb.v1.AcceptDataLoss
-	(*DeclareGone)(nil),          // 15: regiondb.v1.DeclareGone
-	(*DeclarationProposal)(nil),  // 16: regiondb.v1.DeclarationProposal
-	(*SetGrant)(nil),             // 17: regiondb.v1.SetGrant
-	(*RegionStatus)(nil),         // 18: regiondb.v1.RegionStatus
-	(*ServerStatus)(nil),         // 19: regiondb.v1.ServerStatus
-	(*CoordinatorStatus)(nil),    // 20: regiondb.v1.CoordinatorStatus
-	(*Event)(nil),                // 21: regiondb.v1.Event
-	(*EventLog)(nil),             // 22: regiondb.v1.EventLog
-	(*ClusterStatus)(nil),        // 23: regiondb.v1.ClusterStatus
-	(*HotKey)(nil),               // 24: regiondb.v1.HotKey
-	(*RepairStatus)(nil),         // 25: regiondb.v1.RepairStatus
-	(*CompactionStatus)(nil),     // 26: regiondb.v1.CompactionStatus
-	(*ConsumerStatus)(nil),       // 27: regiondb.v1.ConsumerStatus
-	(*ClientLimit)(nil),          // 28: regiondb.v1.ClientLimit
-	(*TrafficSample)(nil),        // 29: regiondb.v1.TrafficSample
-	(*OperationTraffic)(nil),     // 30: regiondb.v1.OperationTraffic
-	(*ServerCounters)(nil),       // 31: regiondb.v1.ServerCounters
-	nil,                          // 32: regiondb.v1.CreateTable.AttributesEntry
-	nil,                          // 33: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                          // 34: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	nil,                          // 35: regiondb.v1.TableDefinition.AttributesEntry
-	(*CompactionStatus_Job)(nil), // 36: regiondb.v1.CompactionStatus.Job
-	nil,                          // 37: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),                // 38: regiondb.v1.Empty
-	(*Settings)(nil),             // 39: regiondb.v1.Settings
-	(*RestoreSnapshot)(nil),      // 40: regiondb.v1.RestoreSnapshot
-	(*SetSnapshotExpiry)(nil),    // 41: regiondb.v1.SetSnapshotExpiry
-	(*BeginRestore)(nil),         // 42: regiondb.v1.BeginRestore
-	(*RenewSnapshot)(nil),        // 43: regiondb.v1.RenewSnapshot
-	(*DeletionSummary)(nil),      // 44: regiondb.v1.DeletionSummary
-	(*SnapshotStatus)(nil),       // 45: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),          // 46: regiondb.v1.AuditRecord
-	(*TemporarySnapshot)(nil),    // 47: regiondb.v1.TemporarySnapshot
-	(*RestoreResult)(nil),        // 48: regiondb.v1.RestoreResult
-	(*SnapshotCursor)(nil),       // 49: regiondb.v1.SnapshotCursor
-	(*TimeStep)(nil),             // 50: regiondb.v1.TimeStep
-	(*Family)(nil),               // 51: regiondb.v1.Family
-	(*ClockAdvance)(nil),         // 52: regiondb.v1.ClockAdvance
-	(Server_State)(0),            // 53: regiondb.v1.Server.State
-	(Right)(0),                   // 54: regiondb.v1.Right
-	(*Route)(nil),                // 55: regiondb.v1.Route
-	(*RegionReport)(nil),         // 56: regiondb.v1.RegionReport
-	(*Server)(nil),               // 57: regiondb.v1.Server
-	(*NodeVersion)(nil),          // 58: regiondb.v1.NodeVersion
-	(*RetentionStatus)(nil),      // 59: regiondb.v1.RetentionStatus
-	(*ClientUsage)(nil),          // 60: regiondb.v1.ClientUsage
-	(*CompactionReport)(nil),     // 61: regiondb.v1.CompactionReport
+	(*DeclarationScope)(nil),     // 4: regiondb.v1.DeclarationScope
+	(*AdminOutcome)(nil),         // 5: regiondb.v1.AdminOutcome
+	(*RangeDeletion)(nil),        // 6: regiondb.v1.RangeDeletion
+	(*CreateTable)(nil),          // 7: regiondb.v1.CreateTable
+	(*AlterTable)(nil),           // 8: regiondb.v1.AlterTable
+	(*TableDefinition)(nil),      // 9: regiondb.v1.TableDefinition
+	(*RegionKey)(nil),            // 10: regiondb.v1.RegionKey
+	(*MoveRegion)(nil),           // 11: regiondb.v1.MoveRegion
+	(*MaintainRegions)(nil),      // 12: regiondb.v1.MaintainRegions
+	(*PurgeDeleted)(nil),         // 13: regiondb.v1.PurgeDeleted
+	(*SetServerState)(nil),       // 14: regiondb.v1.SetServerState
+	(*AcceptDataLoss)(nil),       // 15: regiondb.v1.AcceptDataLoss
+	(*DeclareGone)(nil),          // 16: regiondb.v1.DeclareGone
+	(*DeclarationProposal)(nil),  // 17: regiondb.v1.DeclarationProposal
+	(*SetGrant)(nil),             // 18: regiondb.v1.SetGrant
+	(*RegionStatus)(nil),         // 19: regiondb.v1.RegionStatus
+	(*ServerStatus)(nil),         // 20: regiondb.v1.ServerStatus
+	(*CoordinatorStatus)(nil),    // 21: regiondb.v1.CoordinatorStatus
+	(*Event)(nil),                // 22: regiondb.v1.Event
+	(*EventLog)(nil),             // 23: regiondb.v1.EventLog
+	(*ClusterStatus)(nil),        // 24: regiondb.v1.ClusterStatus
+	(*HotKey)(nil),               // 25: regiondb.v1.HotKey
+	(*RepairStatus)(nil),         // 26: regiondb.v1.RepairStatus
+	(*CompactionStatus)(nil),     // 27: regiondb.v1.CompactionStatus
+	(*ConsumerStatus)(nil),       // 28: regiondb.v1.ConsumerStatus
+	(*ClientLimit)(nil),          // 29: regiondb.v1.ClientLimit
+	(*TrafficSample)(nil),        // 30: regiondb.v1.TrafficSample
+	(*OperationTraffic)(nil),     // 31: regiondb.v1.OperationTraffic
+	(*ServerCounters)(nil),       // 32: regiondb.v1.ServerCounters
+	nil,                          // 33: regiondb.v1.CreateTable.AttributesEntry
+	nil,                          // 34: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                          // 35: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                          // 36: regiondb.v1.TableDefinition.AttributesEntry
+	(*CompactionStatus_Job)(nil), // 37: regiondb.v1.CompactionStatus.Job
+	nil,                          // 38: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),                // 39: regiondb.v1.Empty
+	(*Settings)(nil),             // 40: regiondb.v1.Settings
+	(*RestoreSnapshot)(nil),      // 41: regiondb.v1.RestoreSnapshot
+	(*SetSnapshotExpiry)(nil),    // 42: regiondb.v1.SetSnapshotExpiry
+	(*BeginRestore)(nil),         // 43: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),        // 44: regiondb.v1.RenewSnapshot
+	(*DeletionSummary)(nil),      // 45: regiondb.v1.DeletionSummary
+	(*SnapshotStatus)(nil),       // 46: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),          // 47: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil),    // 48: regiondb.v1.TemporarySnapshot
+	(*RestoreResult)(nil),        // 49: regiondb.v1.RestoreResult
+	(*SnapshotCursor)(nil),       // 50: regiondb.v1.SnapshotCursor
+	(*TimeStep)(nil),             // 51: regiondb.v1.TimeStep
+	(*Family)(nil),               // 52: regiondb.v1.Family
+	(*ClockAdvance)(nil),         // 53: regiondb.v1.ClockAdvance
+	(Server_State)(0),            // 54: regiondb.v1.Server.State
+	(Right)(0),                   // 55: regiondb.v1.Right
+	(*Route)(nil),                // 56: regiondb.v1.Route
+	(*RegionReport)(nil),         // 57: regiondb.v1.RegionReport
+	(*Server)(nil),               // 58: regiondb.v1.Server
+	(*NodeVersion)(nil),          // 59: regiondb.v1.NodeVersion
+	(*RetentionStatus)(nil),      // 60: regiondb.v1.RetentionStatus
+	(*ClientUsage)(nil),          // 61: regiondb.v1.ClientUsage
+	(*CompactionReport)(nil),     // 62: regiondb.v1.CompactionReport
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
-	6,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
-	7,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	38, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	38, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
-	10, // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
-	9,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
-	9,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
-	11, // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	38, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	39, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
-	13, // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
-	14, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
-	17, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	38, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
-	5,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
-	38, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
-	38, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
-	38, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
-	40, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	41, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
-	40, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
-	38, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
-	42, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
-	43, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
-	38, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
-	44, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
-	38, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
-	28, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
-	12, // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
-	38, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
-	38, // 30: regiondb.v1.AdminRequest.get_cluster_time:type_name -> regiondb.v1.Empty
-	38, // 31: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	15, // 32: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	18, // 33: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	23, // 34: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	45, // 35: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	46, // 36: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	47, // 37: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	48, // 38: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
-	49, // 39: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
+	7,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
+	8,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
+	39, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	39, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	11, // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
+	10, // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
+	10, // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
+	12, // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
+	39, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	40, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	14, // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
+	15, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
+	18, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
+	39, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	6,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
+	39, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
+	39, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
+	39, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
+	41, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
+	42, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
+	41, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
+	39, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
+	43, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
+	44, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
+	39, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	45, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	39, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
+	29, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
+	13, // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
+	39, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
+	39, // 30: regiondb.v1.AdminRequest.get_cluster_time:type_name -> regiondb.v1.Empty
+	39, // 31: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	16, // 32: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	19, // 33: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	24, // 34: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	46, // 35: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	47, // 36: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	48, // 37: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	49, // 38: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
+	50, // 39: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
 	2,  // 40: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
-	50, // 41: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
-	50, // 42: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
-	51, // 43: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	32, // 44: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	51, // 45: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	33, // 46: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	34, // 47: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	8,  // 48: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
-	35, // 49: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
-	52, // 50: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
-	53, // 51: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	15, // 52: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
-	54, // 53: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	55, // 54: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	56, // 55: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	57, // 56: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	58, // 57: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
-	21, // 58: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
-	20, // 59: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	19, // 60: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	21, // 61: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	39, // 62: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	16, // 63: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
-	59, // 64: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	29, // 65: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	60, // 66: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	25, // 67: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
-	26, // 68: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
-	27, // 69: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
-	24, // 70: regiondb.v1.ClusterStatus.hot_keys:type_name -> regiondb.v1.HotKey
-	36, // 71: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
-	30, // 72: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	37, // 73: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	61, // 74: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	51, // 41: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
+	51, // 42: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
+	17, // 43: regiondb.v1.DeclarationScope.proposal:type_name -> regiondb.v1.DeclarationProposal
+	52, // 44: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	33, // 45: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	52, // 46: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	34, // 47: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	35, // 48: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	9,  // 49: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
+	36, // 50: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
+	53, // 51: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
+	54, // 52: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	16, // 53: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
+	55, // 54: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	56, // 55: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	57, // 56: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	58, // 57: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	59, // 58: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
+	22, // 59: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
+	21, // 60: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	20, // 61: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	22, // 62: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	40, // 63: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	17, // 64: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
+	60, // 65: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	30, // 66: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	61, // 67: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	26, // 68: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
+	27, // 69: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
+	28, // 70: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
+	25, // 71: regiondb.v1.ClusterStatus.hot_keys:type_name -> regiondb.v1.HotKey
+	37, // 72: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
+	31, // 73: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	38, // 74: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	62, // 75: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -3644,15 +3713,15 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}
-	file_regiondb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
-	file_regiondb_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

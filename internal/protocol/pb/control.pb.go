@@ -1068,8 +1068,10 @@ type ServerReportRequest struct {
 	MinSchemaVersion uint64          `protobuf:"varint,2,opt,name=min_schema_version,json=minSchemaVersion,proto3" json:"min_schema_version,omitempty"`
 	// The server fails the request unless its catalog soon has this version.
 	MinCatalogVersion int64 `protobuf:"varint,3,opt,name=min_catalog_version,json=minCatalogVersion,proto3" json:"min_catalog_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The leader ends Server.former_disks. One of release 0.6.0 or earlier does not, so the server then does.
+	AcceptsDisks  bool `protobuf:"varint,4,opt,name=accepts_disks,json=acceptsDisks,proto3" json:"accepts_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerReportRequest) Reset() {
@@ -1121,6 +1123,13 @@ func (x *ServerReportRequest) GetMinCatalogVersion() int64 {
 		return x.MinCatalogVersion
 	}
 	return 0
+}
+
+func (x *ServerReportRequest) GetAcceptsDisks() bool {
+	if x != nil {
+		return x.AcceptsDisks
+	}
+	return false
 }
 
 // ServerReport describes a server's regions and health.
@@ -1981,11 +1990,12 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x11busy_microseconds\x18\x02 \x01(\x04R\x10busyMicroseconds\x12'\n" +
 	"\x0fprocessor_count\x18\x03 \x01(\rR\x0eprocessorCount\x128\n" +
 	"\x18queue_delay_microseconds\x18\x04 \x01(\x04R\x16queueDelayMicroseconds\x12#\n" +
-	"\rrefusal_count\x18\x05 \x01(\x04R\frefusalCount\"\xa8\x01\n" +
+	"\rrefusal_count\x18\x05 \x01(\x04R\frefusalCount\"\xcd\x01\n" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xda\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\x12#\n" +
+	"\raccepts_disks\x18\x04 \x01(\bR\facceptsDisks\"\xda\n" +
 	"\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +

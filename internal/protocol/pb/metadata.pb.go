@@ -438,7 +438,7 @@ func (x Incarnation_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incarnation_State.Descriptor instead.
 func (Incarnation_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Family is a column family and its retention limits.
@@ -993,9 +993,9 @@ type Server struct {
 	DiskState DiskState `protobuf:"varint,20,opt,name=disk_state,json=diskState,proto3,enum=regiondb.v1.DiskState" json:"disk_state,omitempty"`
 	// Of the current incarnation.
 	LeaseRule LeaseRule `protobuf:"varint,21,opt,name=lease_rule,json=leaseRule,proto3,enum=regiondb.v1.LeaseRule" json:"lease_rule,omitempty"`
-	// Identifies the data directory of the process that registered last. Zero means unknown.
+	// Identifies the journal of the process that registered last. Zero means unknown.
 	DiskId uint64 `protobuf:"fixed64,22,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// The incarnation since which the server has had disk_id.
+	// The incarnation since which the server has had disk_id and data_disk_id.
 	DiskIncarnation uint64 `protobuf:"varint,23,opt,name=disk_incarnation,json=diskIncarnation,proto3" json:"disk_incarnation,omitempty"`
 	// An operator declared the server gone without accepting a loss. Nothing waits for it
 	// that another disk can supply, and nothing is dropped. Registration clears it.
@@ -1009,7 +1009,14 @@ type Server struct {
 	IsUnreachable bool `protobuf:"varint,27,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
 	// The kernel's boot id, unless an operator chose machine_id. Registration gives
 	// all servers with one boot id the same machine_id.
-	BootId        string `protobuf:"bytes,40,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	BootId string `protobuf:"bytes,40,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Identifies the directory of its files. Zero means unknown.
+	DataDiskId uint64 `protobuf:"fixed64,41,opt,name=data_disk_id,json=dataDiskId,proto3" json:"data_disk_id,omitempty"`
+	// A revision from before the newer of the two directories was first used. Zero means unknown.
+	DiskCreationRevision int64 `protobuf:"varint,42,opt,name=disk_creation_revision,json=diskCreationRevision,proto3" json:"disk_creation_revision,omitempty"`
+	// Set while the server is provisional: it runs on other disks than these, and neither
+	// the leader nor an operator has accepted that.
+	FormerDisks   *DiskSet `protobuf:"bytes,43,opt,name=former_disks,json=formerDisks,proto3" json:"former_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1212,88 @@ func (x *Server) GetBootId() string {
 	return ""
 }
 
+func (x *Server) GetDataDiskId() uint64 {
+	if x != nil {
+		return x.DataDiskId
+	}
+	return 0
+}
+
+func (x *Server) GetDiskCreationRevision() int64 {
+	if x != nil {
+		return x.DiskCreationRevision
+	}
+	return 0
+}
+
+func (x *Server) GetFormerDisks() *DiskSet {
+	if x != nil {
+		return x.FormerDisks
+	}
+	return nil
+}
+
+// DiskSet names the disks that a server had at an incarnation. A zero id means unknown.
+type DiskSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JournalDiskId uint64                 `protobuf:"fixed64,1,opt,name=journal_disk_id,json=journalDiskId,proto3" json:"journal_disk_id,omitempty"`
+	DataDiskId    uint64                 `protobuf:"fixed64,2,opt,name=data_disk_id,json=dataDiskId,proto3" json:"data_disk_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskSet) Reset() {
+	*x = DiskSet{}
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSet) ProtoMessage() {}
+
+func (x *DiskSet) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSet.ProtoReflect.Descriptor instead.
+func (*DiskSet) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DiskSet) GetJournalDiskId() uint64 {
+	if x != nil {
+		return x.JournalDiskId
+	}
+	return 0
+}
+
+func (x *DiskSet) GetDataDiskId() uint64 {
+	if x != nil {
+		return x.DataDiskId
+	}
+	return 0
+}
+
+func (x *DiskSet) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // NodeVersion is a node's release and the cluster versions that it supports.
 type NodeVersion struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1217,7 +1306,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1318,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1331,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -1281,7 +1370,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1382,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1395,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Incarnation) GetId() uint64 {
@@ -1367,7 +1456,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1468,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1481,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Route) GetRegionId() uint64 {
@@ -1479,7 +1568,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1580,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1593,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Activation) GetEntries() []*Activation_Entry {
@@ -1536,7 +1625,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1637,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1650,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settings) GetCompactionPaused() bool {
@@ -1603,7 +1692,7 @@ type ClientUsage struct {
 
 func (x *ClientUsage) Reset() {
 	*x = ClientUsage{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1704,7 @@ func (x *ClientUsage) String() string {
 func (*ClientUsage) ProtoMessage() {}
 
 func (x *ClientUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1717,7 @@ func (x *ClientUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientUsage.ProtoReflect.Descriptor instead.
 func (*ClientUsage) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClientUsage) GetName() string {
@@ -1671,7 +1760,7 @@ type CatalogDelta struct {
 
 func (x *CatalogDelta) Reset() {
 	*x = CatalogDelta{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1772,7 @@ func (x *CatalogDelta) String() string {
 func (*CatalogDelta) ProtoMessage() {}
 
 func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1785,7 @@ func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDelta.ProtoReflect.Descriptor instead.
 func (*CatalogDelta) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CatalogDelta) GetSinceVersion() int64 {
@@ -1781,7 +1870,7 @@ type CatalogDeltaPart struct {
 
 func (x *CatalogDeltaPart) Reset() {
 	*x = CatalogDeltaPart{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1882,7 @@ func (x *CatalogDeltaPart) String() string {
 func (*CatalogDeltaPart) ProtoMessage() {}
 
 func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1895,7 @@ func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDeltaPart.ProtoReflect.Descriptor instead.
 func (*CatalogDeltaPart) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatalogDeltaPart) GetTransferId() uint64 {
@@ -1846,7 +1935,7 @@ type StoredFile struct {
 
 func (x *StoredFile) Reset() {
 	*x = StoredFile{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1947,7 @@ func (x *StoredFile) String() string {
 func (*StoredFile) ProtoMessage() {}
 
 func (x *StoredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1960,7 @@ func (x *StoredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFile.ProtoReflect.Descriptor instead.
 func (*StoredFile) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredFile) GetIncarnation() uint64 {
@@ -1920,7 +2009,7 @@ type LogSource struct {
 
 func (x *LogSource) Reset() {
 	*x = LogSource{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2021,7 @@ func (x *LogSource) String() string {
 func (*LogSource) ProtoMessage() {}
 
 func (x *LogSource) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2034,7 @@ func (x *LogSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSource.ProtoReflect.Descriptor instead.
 func (*LogSource) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogSource) GetIncarnation() uint64 {
@@ -1975,7 +2064,7 @@ type Activation_Entry struct {
 
 func (x *Activation_Entry) Reset() {
 	*x = Activation_Entry{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[20]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2076,7 @@ func (x *Activation_Entry) String() string {
 func (*Activation_Entry) ProtoMessage() {}
 
 func (x *Activation_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[20]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2089,7 @@ func (x *Activation_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation_Entry.ProtoReflect.Descriptor instead.
 func (*Activation_Entry) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Activation_Entry) GetRegionId() uint64 {
@@ -2095,7 +2184,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fwriter_token\x18\x02 \x01(\x06R\vwriterToken\x12+\n" +
 	"\x12may_have_lost_data\x18\x03 \x01(\bR\x0fmayHaveLostData\x12!\n" +
-	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\xa2\a\n" +
+	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\xb3\b\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2124,11 +2213,20 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x18max_accepted_incarnation\x18\x19 \x01(\x04R\x16maxAcceptedIncarnation\x12&\n" +
 	"\x0fhas_failed_disk\x18\x1a \x01(\bR\rhasFailedDisk\x12%\n" +
 	"\x0eis_unreachable\x18\x1b \x01(\bR\risUnreachable\x12\x17\n" +
-	"\aboot_id\x18( \x01(\tR\x06bootId\"A\n" +
+	"\aboot_id\x18( \x01(\tR\x06bootId\x12 \n" +
+	"\fdata_disk_id\x18) \x01(\x06R\n" +
+	"dataDiskId\x124\n" +
+	"\x16disk_creation_revision\x18* \x01(\x03R\x14diskCreationRevision\x127\n" +
+	"\fformer_disks\x18+ \x01(\v2\x14.regiondb.v1.DiskSetR\vformerDisks\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REMOVING\x10\x02J\x04\b\b\x10\t\"\x87\x01\n" +
+	"\x0eSTATE_REMOVING\x10\x02J\x04\b\b\x10\t\"u\n" +
+	"\aDiskSet\x12&\n" +
+	"\x0fjournal_disk_id\x18\x01 \x01(\x06R\rjournalDiskId\x12 \n" +
+	"\fdata_disk_id\x18\x02 \x01(\x06R\n" +
+	"dataDiskId\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x87\x01\n" +
 	"\vNodeVersion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12.\n" +
 	"\x13min_cluster_version\x18\x02 \x01(\rR\x11minClusterVersion\x12.\n" +
@@ -2249,7 +2347,7 @@ func file_regiondb_v1_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(Aggregator)(0),          // 0: regiondb.v1.Aggregator
 	(Right)(0),               // 1: regiondb.v1.Right
@@ -2266,53 +2364,55 @@ var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(*AttributeChange)(nil),  // 12: regiondb.v1.AttributeChange
 	(*Follower)(nil),         // 13: regiondb.v1.Follower
 	(*Server)(nil),           // 14: regiondb.v1.Server
-	(*NodeVersion)(nil),      // 15: regiondb.v1.NodeVersion
-	(*Incarnation)(nil),      // 16: regiondb.v1.Incarnation
-	(*Route)(nil),            // 17: regiondb.v1.Route
-	(*Activation)(nil),       // 18: regiondb.v1.Activation
-	(*Settings)(nil),         // 19: regiondb.v1.Settings
-	(*ClientUsage)(nil),      // 20: regiondb.v1.ClientUsage
-	(*CatalogDelta)(nil),     // 21: regiondb.v1.CatalogDelta
-	(*CatalogDeltaPart)(nil), // 22: regiondb.v1.CatalogDeltaPart
-	(*StoredFile)(nil),       // 23: regiondb.v1.StoredFile
-	(*LogSource)(nil),        // 24: regiondb.v1.LogSource
-	nil,                      // 25: regiondb.v1.Table.GrantsEntry
-	nil,                      // 26: regiondb.v1.Table.AttributesEntry
-	nil,                      // 27: regiondb.v1.AttributeChange.SetAttributesEntry
-	(*Activation_Entry)(nil), // 28: regiondb.v1.Activation.Entry
-	nil,                      // 29: regiondb.v1.Settings.ClientLimitsEntry
+	(*DiskSet)(nil),          // 15: regiondb.v1.DiskSet
+	(*NodeVersion)(nil),      // 16: regiondb.v1.NodeVersion
+	(*Incarnation)(nil),      // 17: regiondb.v1.Incarnation
+	(*Route)(nil),            // 18: regiondb.v1.Route
+	(*Activation)(nil),       // 19: regiondb.v1.Activation
+	(*Settings)(nil),         // 20: regiondb.v1.Settings
+	(*ClientUsage)(nil),      // 21: regiondb.v1.ClientUsage
+	(*CatalogDelta)(nil),     // 22: regiondb.v1.CatalogDelta
+	(*CatalogDeltaPart)(nil), // 23: regiondb.v1.CatalogDeltaPart
+	(*StoredFile)(nil),       // 24: regiondb.v1.StoredFile
+	(*LogSource)(nil),        // 25: regiondb.v1.LogSource
+	nil,                      // 26: regiondb.v1.Table.GrantsEntry
+	nil,                      // 27: regiondb.v1.Table.AttributesEntry
+	nil,                      // 28: regiondb.v1.AttributeChange.SetAttributesEntry
+	(*Activation_Entry)(nil), // 29: regiondb.v1.Activation.Entry
+	nil,                      // 30: regiondb.v1.Settings.ClientLimitsEntry
 }
 var file_regiondb_v1_metadata_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Family.aggregator:type_name -> regiondb.v1.Aggregator
 	8,  // 1: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
 	9,  // 2: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
 	5,  // 3: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
-	25, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
-	26, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
+	26, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
+	27, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
 	13, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
 	12, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
 	11, // 8: regiondb.v1.Table.last_grant_change:type_name -> regiondb.v1.GrantChange
-	27, // 9: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
+	28, // 9: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
 	6,  // 10: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
-	15, // 11: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
+	16, // 11: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
 	3,  // 12: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
 	2,  // 13: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
-	7,  // 14: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
-	2,  // 15: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
-	4,  // 16: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
-	28, // 17: regiondb.v1.Activation.entries:type_name -> regiondb.v1.Activation.Entry
-	29, // 18: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
-	17, // 19: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
-	10, // 20: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
-	14, // 21: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
-	19, // 22: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
-	22, // 23: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
-	1,  // 24: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 14: regiondb.v1.Server.former_disks:type_name -> regiondb.v1.DiskSet
+	7,  // 15: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
+	2,  // 16: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
+	4,  // 17: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
+	29, // 18: regiondb.v1.Activation.entries:type_name -> regiondb.v1.Activation.Entry
+	30, // 19: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
+	18, // 20: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
+	10, // 21: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
+	14, // 22: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
+	20, // 23: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
+	23, // 24: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
+	1,  // 25: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metadata_proto_init() }
@@ -2326,7 +2426,7 @@ func file_regiondb_v1_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metadata_proto_rawDesc), len(file_regiondb_v1_metadata_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

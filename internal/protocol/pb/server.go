@@ -12,3 +12,7 @@ func (s *Server) SharesAddress(other *Server) bool {
 	return other.Live && other.Name != s.Name &&
 		(s.ClientAddress != "" && other.ClientAddress == s.ClientAddress || s.PeerAddress != "" && other.PeerAddress == s.PeerAddress)
 }
+
+// IsProvisional reports whether the server runs on other disks than before, and the cluster has not accepted
+// them. It then answers, but owns no region and receives no new data. It accepts a nil server.
+func (s *Server) IsProvisional() bool { return s.GetFormerDisks() != nil }

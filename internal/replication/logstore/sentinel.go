@@ -6,23 +6,29 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
 
 // A sentinel is an empty file beside the store's directory. It exists only while the journal file with its
 // marker has a durable entry, and before any is acknowledged. A lost file thus differs from an unwritten one.
-const sentinelSuffixFormat = ".written-%016x"
+const (
+	sentinelInfix        = ".written-"
+	sentinelSuffixFormat = sentinelInfix + "%016x"
+)
 
 func (s *Store) getSentinelPath(marker uint64) string {
 	return s.config.Directory + fmt.Sprintf(sentinelSuffixFormat, marker)
 }
 
 func (s *Store) createSentinel(file *journalFile) error {
-	handle, err := s.config.FS.CreateFile(s.getSentinelPath(file.marker))
-	if err != nil {
-		return err
+	err := createEmptyFile(s.config.FS, s.getSentinelPath(file.marker))
+	if err == nil {
+		err = s.config.FS.SyncDirectory(filepath.Dir(s.config.Directory))
 	}
-	return errors.Join(handle.Close(), s.config.FS.SyncDirectory(filepath.Dir(s.config.Directory)))
+	return err
 }
 
 // removeSentinel precedes the removal or the recycling of file. It succeeds if there is none.
@@ -52,4 +58,39 @@ func (s *Store) findLostFiles(nonemptyFiles []*journalFile) (damages []fileDamag
 		damages = append(damages, fileDamage{file: file})
 	}
 	return damages, err
+}
+
+// SelectSentinels returns those of names, the entries beside the store's directory, that are its sentinels.
+func SelectSentinels(names []string, directory string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, filepath.Base(directory)+sentinelInfix) })
+}
+
+// CopySentinels durably gives the store at directory the sentinels beside formerDirectory, which has the same base name.
+func CopySentinels(disk vfs.FS, formerDirectory, directory string) error {
+	return changeSentinels(disk, formerDirectory, filepath.Dir(directory), func(path string) error { return createEmptyFile(disk, path) })
+}
+
+// RemoveSentinels durably removes the sentinels beside formerDirectory, from which a store was moved.
+func RemoveSentinels(disk vfs.FS, formerDirectory string) error {
+	return changeSentinels(disk, formerDirectory, filepath.Dir(formerDirectory), disk.RemoveFile)
+}
+
+// changeSentinels calls change with the path that each sentinel of directory has in targetParent.
+func changeSentinels(disk vfs.FS, directory, targetParent string, change func(path string) error) error {
+	names, err := disk.ListDirectory(filepath.Dir(directory))
+	if names = SelectSentinels(names, directory); len(names) == 0 {
+		return err
+	}
+	for _, name := range names {
+		err = errors.Join(err, change(filepath.Join(targetParent, name)))
+	}
+	return errors.Join(err, disk.SyncDirectory(targetParent))
+}
+
+func createEmptyFile(disk vfs.FS, path string) error {
+	handle, err := disk.CreateFile(path)
+	if err != nil {
+		return err
+	}
+	return handle.Close()
 }

@@ -4,6 +4,7 @@
 // Invariants of a selected replica set:
 //   - It has at most ReplicaCount servers, all live and on distinct machines. It is
 //     smaller only when fewer machines qualify.
+//   - No provisional server receives a copy.
 //   - It spans as many racks as its healthy candidates allow, and two if any candidates do.
 //   - It is a fixed point: given as Request.CurrentIDs, it is selected again.
 package placement
@@ -20,7 +21,7 @@ const ReplicaCount = 3
 
 // Request describes a replica set to create, check or repair.
 type Request struct {
-	// OwnerID, unless it is zero, dead, excluded or suspected, is the first member.
+	// OwnerID, unless it is zero, dead, provisional, excluded or suspected, is the first member.
 	OwnerID uint64
 	// CurrentIDs are the servers that have a copy, in order of preference.
 	CurrentIDs []uint64
@@ -105,7 +106,7 @@ func (r *Ring) AssessReplicas(request Request) Assessment {
 func (r *Ring) PlaceReplicas(request Request) Placement {
 	s := selection{ring: r, request: request, members: make([]*pb.Server, 0, ReplicaCount)}
 	current := r.listServers(request.CurrentIDs)
-	if owner := r.getServer(request.OwnerID); request.isAvailable(owner) && !request.isSuspected(owner) {
+	if owner := r.getServer(request.OwnerID); request.isAvailable(owner) && !request.isSuspected(owner) && !owner.IsProvisional() {
 		s.members = append(s.members, owner)
 	}
 	for len(s.members) < ReplicaCount {
@@ -133,7 +134,7 @@ func (r *Ring) IsConfinedToOneRack(serverIDs []uint64) bool {
 		return false
 	}
 	return slices.ContainsFunc(r.servers, func(other *pb.Server) bool {
-		return other.Live && !other.HasFailedDisk && !other.IsUnreachable && other.State != pb.Server_STATE_REMOVING && !isSameRack(other, members[0]) &&
+		return other.Live && !other.IsProvisional() && !other.HasFailedDisk && !other.IsUnreachable && other.State != pb.Server_STATE_REMOVING && !isSameRack(other, members[0]) &&
 			!slices.ContainsFunc(members, func(member *pb.Server) bool { return member.MachineId == other.MachineId })
 	})
 }
@@ -195,6 +196,7 @@ func (s *selection) getPenalty(server *pb.Server) (sum penalty) {
 		sum &^= penaltySharedRack | penaltySingleRack // Every candidate would have them, and the search could not end early.
 	}
 	addPenalty(!s.request.isAvailable(server), penaltyDisqualified)
+	addPenalty(server.IsProvisional() && (s.request.IsNewFile || !hasCopy), penaltyDisqualified)
 	addPenalty(server.State == pb.Server_STATE_REMOVING, penaltyRemoving)
 	addPenalty(s.request.isSuspected(server), penaltySuspected)
 	// An existing copy stays, so that a stall of seconds starts no repair.

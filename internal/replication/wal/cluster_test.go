@@ -124,6 +124,9 @@ func (c *testCluster) startNode(node *testNode) {
 		Name: node.name, MachineId: node.name, PeerAddress: node.name + ":1", ProcessId: c.random.Uint64(), DiskId: disk.ID,
 	})
 	require.NoError(c, err)
+	if node.record.IsProvisional() { // This cluster has no leader to do so.
+		require.NoError(c, c.metadata.AcceptDisks(c.Context(), node.record))
+	}
 	if node.disk.TakeTornWrites(testDirectory) {
 		node.tornProcessCount = len(node.processIDs)
 	}

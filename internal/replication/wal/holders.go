@@ -59,6 +59,16 @@ func (c *copySet) countClosedCopies(segment *pb.ClosedSegment, isGone func(serve
 	return confirmedCount + max(silentCount-max(len(segment.ServerIds)-placement.ReplicaCount, 0), 0)
 }
 
+// MayAwaitServers reports whether the log of a fenced incarnation lists a selected server, and
+// its recovery has not ended or a closed record has no live copy.
+func MayAwaitServers(ctx context.Context, environment Environment, incarnation uint64, isSelected func(serverID uint64) bool) (bool, error) {
+	state, err := environment.getState(ctx, incarnation)
+	if err != nil || !slices.ContainsFunc(state.listServers(), isSelected) {
+		return false, err
+	}
+	return !state.isRecovered() || !HasLiveCopies(ctx, environment, incarnation), nil
+}
+
 // HasLiveCopies reports whether the servers that answer have every closed record of a log.
 func HasLiveCopies(ctx context.Context, environment Environment, incarnation uint64) bool {
 	state, err := environment.getState(ctx, incarnation)

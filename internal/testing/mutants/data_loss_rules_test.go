@@ -145,7 +145,7 @@ var dataLossMutants = []mutant{
 	},
 	{
 		"an emptied journal makes another disk",
-		"server/data_directory.go", "stored.ID != 0 && len(journalNames) > 0", "stored.ID != 0 && len(journalNames) >= 0",
+		"server/disk_identity.go", "stored.ID != 0 && len(journalNames) > 0", "stored.ID != 0 && len(journalNames) >= 0",
 		"coordinator", "EmptiedJournalIsNoCopy",
 	},
 	{

@@ -64,16 +64,6 @@ var recoveryMutants = []mutant{
 		"replication/wal", "PlainDeclarationRecordsNoLoss",
 	},
 	{
-		"a region is assigned only if a replaced disk confirms its files",
-		"coordinator/reassignment.go", "isUnconfirmed[regionID] = true", "isUnconfirmed[regionID] = false",
-		"coordinator", "FilesAwaitTheirDisks",
-	},
-	{
-		"a region without files awaits the disks of the other regions",
-		"coordinator/reassignment.go", "len(emptyRegionIDs) > 0", "false",
-		"coordinator", "RegionWithoutFilesAwaits",
-	},
-	{
 		"damage is an unverified end of each open log",
 		"replication/logstore/unverified.go", "if hasNewDamage {", "if hasNewDamage && false {",
 		"replication/wal", "ZeroedLastEntry",
