@@ -144,7 +144,7 @@ func (s *Store) handleRead(ctx context.Context, request *pb.ReadLogRequest) (*pb
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read log %d: range [%d, %d) is empty", request.Incarnation, span.Start, span.End)
 	}
 	if len(listFilters(request)) == 0 {
-		records, err := s.readChunkInto(bytesutil.AcquireBuffer(getChunkCapacity(span)), request.Incarnation, span)
+		records, err := s.readChunkInto(bytesutil.AcquireBuffer(s.getChunkCapacity(span)), request.Incarnation, span)
 		return &pb.ReadLogResponse{Records: records, NextPosition: span.Start + uint64(len(records))}, err
 	}
 	return s.chunks.SelectRecords(ctx, request, func() ([]byte, error) { return s.readChunk(request.Incarnation, span) })

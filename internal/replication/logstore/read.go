@@ -13,6 +13,10 @@ import (
 // maxChunkBytes bounds the result of a read, unless its first record is larger.
 const maxChunkBytes = 4 << 20
 
+// A store with little memory ends a chunk with the extent that reaches 1/minCachedChunkCount of its cache,
+// because each read holds several copies of its chunk.
+const minCachedChunkCount = 8
+
 // extentReader reads extents through one reusable buffer.
 type extentReader struct {
 	store  *Store
@@ -26,17 +30,23 @@ type extentReader struct {
 // readChunk returns the verified records of a non-empty prefix of span. CodeCorrupt
 // means that the first record was synced here and is permanently lost.
 func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
-	return s.readChunkInto(make([]byte, 0, getChunkCapacity(span)), incarnation, span)
+	return s.readChunkInto(make([]byte, 0, s.getChunkCapacity(span)), incarnation, span)
 }
 
-func getChunkCapacity(span Range) int { return int(min(span.GetSize(), maxChunkBytes+maxExtentBytes)) }
+func (s *Store) getChunkTarget() uint64 {
+	return uint64(min(s.chunks.capacityBytes/minCachedChunkCount+1, maxChunkBytes))
+}
+
+func (s *Store) getChunkCapacity(span Range) int {
+	return int(min(span.GetSize(), s.getChunkTarget()+maxExtentBytes))
+}
 
 // readChunkInto is readChunk that appends to the empty buffer records.
 func (s *Store) readChunkInto(records []byte, incarnation uint64, span Range) ([]byte, error) {
 	reader := extentReader{store: s, buffer: bytesutil.AcquireBuffer(maxExtentBytes)}
 	defer func() { bytesutil.ReleaseBuffer(reader.buffer) }()
 	tried := map[*extent]bool{}
-	for uint64(len(records)) < min(span.GetSize(), maxChunkBytes) {
+	for uint64(len(records)) < min(span.GetSize(), s.getChunkTarget()) {
 		position := span.Start + uint64(len(records))
 		s.mutex.Lock()
 		source := s.logs[incarnation].findExtent(position, tried)

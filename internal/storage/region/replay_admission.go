@@ -13,7 +13,7 @@ const (
 	// ReplayBufferPercent bounds the log records that are fetched for regions that wait to be opened.
 	ReplayBufferPercent = 20
 	// ReplayCachePercent bounds the log chunks that are cached for the replays of all servers.
-	ReplayCachePercent = 12
+	ReplayCachePercent = 6
 	// No replay begins while the write buffers exceed replayPercent. That is above writeBufferPercent,
 	// so neither writes nor standbys can keep a replay waiting.
 	replayPercent = 60
