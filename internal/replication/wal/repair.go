@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
@@ -26,7 +28,11 @@ func RepairLog(ctx context.Context, environment Environment, incarnation uint64)
 	copies.inspectSegments(ctx, state.ClosedSegments)
 	for _, segment := range copies.sortByPriority(state.ClosedSegments) {
 		previous := segment.ServerIds
-		err = errors.Join(err, copies.repairSegment(ctx, segment))
+		segmentErr := copies.verifySurplusCopies(ctx, segment)
+		if segmentErr == nil {
+			segmentErr = copies.repairSegment(ctx, segment)
+		}
+		err = errors.Join(err, segmentErr)
 		if len(copies.listHolders(segment.ServerIds, getSpan(segment))) < placement.ReplicaCount {
 			underReplicatedCount++
 		}
@@ -59,6 +65,38 @@ func (c *copySet) sortByPriority(segments []*pb.ClosedSegment) []*pb.ClosedSegme
 	return slices.SortedStableFunc(slices.Values(segments), func(a, b *pb.ClosedSegment) int {
 		return cmp.Compare(len(c.listHolders(a.ServerIds, getSpan(a))), len(c.listHolders(b.ServerIds, getSpan(b))))
 	})
+}
+
+// verifySurplusCopies reads each copy of segment, if its repair would drop a listed server without reading any.
+// A damaged copy then no longer counts. It fails if a copy is neither readable nor known to be damaged.
+func (c *copySet) verifySurplusCopies(ctx context.Context, segment *pb.ClosedSegment) error {
+	span := getSpan(segment)
+	holders := c.listHolders(segment.ServerIds, span)
+	if len(segment.ServerIds) <= placement.ReplicaCount || len(holders) < placement.ReplicaCount {
+		return nil
+	}
+	for _, serverID := range holders {
+		if err := c.readCopy(ctx, serverID, span); err != nil {
+			c.addInspection(<-c.startInspections(ctx, []uint64{serverID}, false))
+			if c.inventories[serverID].Intact.ContainsRange(span) {
+				return fmt.Errorf("verify log %d at position %d on server %d: %s", c.incarnation, span.Start, serverID, err.Error())
+			}
+		}
+	}
+	return nil
+}
+
+func (c *copySet) readCopy(ctx context.Context, serverID uint64, span logstore.Range) error {
+	for span.Start < span.End {
+		request := &pb.ReadLogRequest{Incarnation: c.incarnation, StartPosition: span.Start, EndPosition: span.End}
+		response, _, err := c.readChunk(ctx, logstore.ReadLogPooled, []uint64{serverID}, request)
+		if err != nil {
+			return err
+		}
+		bytesutil.ReleaseBuffer(response.Records)
+		span.Start = response.NextPosition
+	}
+	return nil
 }
 
 // repairSegment copies segment where needed and updates its servers.

@@ -209,9 +209,10 @@ func (r *tailRecovery) buildState(replicated []*pb.ClosedSegment, tail logstore.
 		state.ClosedPosition = min(r.findReplicatedPosition(), tail.End)
 	}
 	if state.ClosedPosition > tail.Start {
-		state.ClosedSegments = append(state.ClosedSegments, &pb.ClosedSegment{
-			StartPosition: tail.Start, EndPosition: state.ClosedPosition, ServerIds: uniteServerIDs(holders, listTailServers(state), isComplete),
-		})
+		serverIDs := uniteServerIDs(holders, listTailServers(state), isComplete)
+		// A holder may have answered from memory, so every other copy stays listed until RepairLog has read their disks.
+		serverIDs = uniteServerIDs(r.addSilentReplicas(r.listHolders(r.listKnownServers(), tail)), serverIDs, false)
+		state.ClosedSegments = append(state.ClosedSegments, &pb.ClosedSegment{StartPosition: tail.Start, EndPosition: state.ClosedPosition, ServerIds: serverIDs})
 	}
 	if state.ClosedPosition == tail.End {
 		state.OpenSegments, state.UndecidedTail, state.IsFinal = nil, nil, true

@@ -28,4 +28,14 @@ var replayMutants = []mutant{
 		"storage/region/replay_admission.go", "r.GetUndecidedLog() != 0", "false",
 		"storage/region", "UndecidedRegionsDoNotBlock",
 	},
+	{
+		"recovery: the copy of a silent owner stays listed",
+		"replication/wal/tail.go", "r.addSilentReplicas(r.listHolders(r.listKnownServers(), tail))", "nil",
+		"replication/wal", "UnverifiedCopies",
+	},
+	{
+		"recovery: a repair reads the copies for which it drops another",
+		"replication/wal/repair.go", "copies.verifySurplusCopies(ctx, segment)", "error(nil)",
+		"replication/wal", "UnverifiedCopies",
+	},
 }
