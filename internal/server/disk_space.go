@@ -46,6 +46,12 @@ func (config *Config) setLogLimits(processorCount int) {
 	}
 }
 
+// getMaxMemtableBytes bounds a replay while the log's cap has no effect, because flushes wait for the coordinators.
+// Small rows take 1.4 times their size in the log, so the log then has under twice the cap for processorCount.
+func getMaxMemtableBytes(processorCount int) int64 {
+	return min(max(int64(processorCount)*logBytesPerProcessor, smallLogBytes), largeLogBytes) * 5 / 2
+}
+
 // getMaxLogBytes returns the cap that is in force. It is small while full disks refuse writes,
 // because the log then uses their reserves.
 func (s *Server) getMaxLogBytes() uint64 {

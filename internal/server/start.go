@@ -264,6 +264,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 		Files: s.files, Background: s.background, GetFreeBytes: s.getFreeBytes, Clock: s.clusterTime, Logger: s.logger,
 		Policy: s.config.CompactionPolicy, IsServerDown: s.files.IsServerDown, GetClusterVersion: s.GetClusterVersion,
 		GetReplayBytes: s.getReplayBytes, LacksFileReplicas: s.lacksFileReplicas, RegionBytes: regionBytes,
+		MaxMemtableBytes: getMaxMemtableBytes(processors.GetMaxCount()),
 		WaitForMetastore: func(ctx context.Context) error {
 			_, err := s.metastore.GetServer(ctx, s.serverID)
 			return err

@@ -10,7 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 )
 
-// The thresholds of the memtables, in percent of Config.MemoryBytes. Above flushPercent the
+// The thresholds of the memtables, for memoryLedger.getMemtableBytes. Above flushPercent the
 // largest ones are flushed. From refusalPercent to memtablePercent the share of refused writes
 // rises from none to all; for the tables that write little, from there to writeBufferPercent.
 const flushPercent, refusalPercent, memtablePercent = 20, 30, 40
@@ -106,7 +106,7 @@ func (l *writeLoad) addRecord(recordBytes int64) {
 
 // classifyTables updates the writeLoad of regions.
 func (e *Engine) classifyTables(regions []*Region) {
-	if e.memory.memtables.Load() < e.memory.getShareBytes(flushPercent) {
+	if e.memory.memtables.Load() < e.memory.getMemtableBytes(flushPercent) {
 		e.largestRecordBytes.Store(0)
 	}
 	bytesByTable, largestLoadBytes := map[uint64]int64{}, int64(0)
@@ -116,7 +116,7 @@ func (e *Engine) classifyTables(regions []*Region) {
 	}
 	for _, r := range regions {
 		r.writeLoad.isLight.Store(bytesByTable[r.tableID] < largestLoadBytes/2)
-		if largestLoadBytes > e.memory.getShareBytes(memtablePercent) {
+		if largestLoadBytes > e.memory.getMemtableBytes(memtablePercent) {
 			r.writeLoad.recentBytes.Add(-r.writeLoad.recentBytes.Load() / 2)
 		}
 	}
@@ -127,10 +127,10 @@ func (e *Engine) classifyTables(regions []*Region) {
 // because their last one was large.
 func (l *writeLoad) shouldRefuseWrite() bool {
 	e := l.engine
-	startBytes, endBytes := e.memory.getShareBytes(refusalPercent), e.memory.getShareBytes(memtablePercent)
+	startBytes, endBytes := e.memory.getMemtableBytes(refusalPercent), e.memory.getMemtableBytes(memtablePercent)
 	if l.isLight.Load() {
 		overshootBytes := e.largestRecordBytes.Load()
-		startBytes, endBytes = endBytes+overshootBytes, e.memory.getShareBytes(writeBufferPercent)+overshootBytes
+		startBytes, endBytes = endBytes+overshootBytes, e.memory.getMemtableBytes(writeBufferPercent)+overshootBytes
 	}
 	usedBytes := e.memory.sumWriteBytes()
 	return usedBytes > startBytes && rand.Int64N(endBytes-startBytes+1) < usedBytes-startBytes

@@ -29,6 +29,8 @@ const maxDefaultFlushBytes = 64 << 20
 type Config struct {
 	// MemoryBytes bounds the block cache and the accounts of the memoryLedger.
 	MemoryBytes int64
+	// MaxMemtableBytes, unless zero, lowers the size of the memtables at which writes are refused. It bounds the time of a replay.
+	MaxMemtableBytes int64
 	// RegionBytes is the memory of an empty region or standby, with what the caller keeps for it.
 	RegionBytes int64
 	Files       storedfile.Store
@@ -116,6 +118,7 @@ func NewEngine(config Config) *Engine {
 	config.Background = cmp.Or(config.Background, background.NewBudget(0))
 	e := &Engine{config: config, startTime: time.Now(), cache: blockcache.New(config.MemoryBytes), wakeups: make(chan struct{}, 1)}
 	e.memory.totalBytes, e.ingestionWaiterSlot = config.MemoryBytes, make(chan struct{}, 1)
+	e.memory.maxMemtableBytes = config.MaxMemtableBytes
 	e.replayGate.waiterSlot = make(cancelableLock, 1)
 	e.results = dedup.ResultStore{CachedBytes: &e.memory.results, TableBytes: &e.memory.requestIDs, CapacityBytes: e.memory.getShareBytes(resultPercent)}
 	e.feedSignals, e.clockRequests = make(chan struct{}, 1), make(chan *Region, maxClockRequestCount)

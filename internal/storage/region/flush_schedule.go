@@ -38,7 +38,7 @@ type flushPlan struct {
 
 // getExcessBytes returns by how much the memtables exceed their budget once the running flushes end.
 func (s *scheduler) getExcessBytes() int64 {
-	excessBytes := s.engine.memory.memtables.Load() - s.engine.memory.getShareBytes(flushPercent)
+	excessBytes := s.engine.memory.memtables.Load() - s.engine.memory.getMemtableBytes(flushPercent)
 	for _, sizeBytes := range s.flushes.runningBytes {
 		excessBytes -= sizeBytes
 	}
@@ -86,7 +86,7 @@ func (s *scheduler) startFlushes() {
 		if state := r.getBufferState(); state.isWritable && r.schedule.jobs[flushJob].canStart(time.Now()) {
 			s.flushes.runningBytes[r] = cmp.Or(state.frozenBytes, state.activeBytes)
 			// Writes would be refused if a flush that frees memory waited for reads.
-			isPaced := engine.memory.memtables.Load() < engine.memory.getShareBytes((flushPercent+refusalPercent)/2)
+			isPaced := engine.memory.memtables.Load() < engine.memory.getMemtableBytes((flushPercent+refusalPercent)/2)
 			s.startJob(r, flushJob, func() error {
 				if isPaced && state.hasInheritedLogs {
 					_ = engine.config.Background.AcquireStep(r.lifetime) // The flush of a closed region fails.

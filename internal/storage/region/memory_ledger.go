@@ -43,6 +43,8 @@ const (
 // The block cache gives up their sum, at each call of updateCache.
 type memoryLedger struct {
 	totalBytes int64
+	// maxMemtableBytes is Config.MaxMemtableBytes.
+	maxMemtableBytes int64
 
 	memtables, standbys, feeds, requestIDs, results, jobs, ingestions atomic.Int64
 	// retired counts the memtables that no region has any more, and that views still hold.
@@ -72,6 +74,14 @@ func (l *memoryLedger) updateCache(cache *blockcache.Cache) {
 }
 
 func (l *memoryLedger) getShareBytes(percent int64) int64 { return l.totalBytes * percent / 100 }
+
+// getMemtableBytes returns a threshold of the memtables. All shrink alike to keep memtablePercent within maxMemtableBytes.
+func (l *memoryLedger) getMemtableBytes(percent int64) int64 {
+	if l.maxMemtableBytes == 0 {
+		return l.getShareBytes(percent)
+	}
+	return min(l.getShareBytes(percent), l.maxMemtableBytes*percent/memtablePercent)
+}
 
 // sumResidentBytes sums the accounts with a share, other than jobs and ingestions.
 func (l *memoryLedger) sumResidentBytes() int64 {

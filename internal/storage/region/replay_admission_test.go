@@ -121,3 +121,22 @@ func TestReplayOfAnySizeIsAdmittedBesideRefusedWrites(t *testing.T) {
 		finish()
 	})
 }
+
+func TestUnflushedWritesKeepToWhatARestartCanReplay(t *testing.T) {
+	const maxMemtableBytes = 2 << 20
+	runWithRegion(t, region.Config{MemoryBytes: 1 << 30, MaxMemtableBytes: maxMemtableBytes}, &pb.Family{MaxVersions: 1}, func(h *harness) {
+		permits := h.startBlockedFlush()
+		writeRow := func(index int) error {
+			return h.submitMutation(row.RequestID{}, formatKey(index), setCell("q", generateValue(inheritedValueBytes))).err
+		}
+		for index := range 3 * maxMemtableBytes / inheritedValueBytes {
+			if err := writeRow(index); err != nil {
+				require.ErrorIs(h.t, err, region.ErrOverloaded)
+			}
+		}
+		require.InEpsilon(h.t, maxMemtableBytes, h.Engine.GetCounters().MemtableBytes, 0.25)
+		close(permits)
+		h.advanceTime(time.Second)
+		require.NoError(h.t, writeRow(0), "the limit also causes flushes")
+	})
+}

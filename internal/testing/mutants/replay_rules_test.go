@@ -29,6 +29,11 @@ var replayMutants = []mutant{
 		"storage/region", "UndecidedRegionsDoNotBlock",
 	},
 	{
+		"replay: writes are refused at the size that a restart can replay",
+		"storage/region/engine.go", "e.memory.maxMemtableBytes = config.MaxMemtableBytes", "",
+		"storage/region", "UnflushedWritesKeep",
+	},
+	{
 		"recovery: the copy of a silent owner stays listed",
 		"replication/wal/tail.go", "r.addSilentReplicas(r.listHolders(r.listKnownServers(), tail))", "nil",
 		"replication/wal", "UnverifiedCopies",
