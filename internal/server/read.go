@@ -2,10 +2,12 @@ package server
 
 import (
 	"errors"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -44,12 +46,28 @@ var readerPool = sync.Pool{New: func() any { return new(reader) }}
 // readMethod appends the answer to payload to reply.
 type readMethod func(r *reader, reply, payload []byte) ([]byte, error)
 
+// callMethod fails the read if method panics. The client would otherwise repeat it on each successor, and
+// end every server. A read changes no stored state, and its merge's scratch space returns to no pool.
+func (r *reader) callMethod(method readMethod, reply, payload []byte) (extended []byte, err error) {
+	defer func() {
+		if invariants.Enabled {
+			return
+		}
+		if cause := recover(); cause != nil {
+			r.server.logger.Error("a read has panicked", "client", r.from.account.Name, "region", r.from.route.GetRegionId(), "cause", cause, "stack", string(debug.Stack()))
+			r.codec, r.trace = row.PageCodec{}, nil
+			extended, err = reply, rpc.Errorf(rpc.CodeInvalid, "the read has met a defect of server %s, whose log has the details", r.server.config.Record.Name)
+		}
+	}()
+	return method(r, reply, payload)
+}
+
 // serveRead answers from memory, straight into the connection's buffer. A read
 // that would block, or needs much memory, starts again from the queue.
 func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 	r := readerPool.Get().(*reader)
 	r.server, r.from, r.memory = s, s.newCaller(call), s.config.Budget.Work.NewInlineAllowance()
-	reply, err := method(r, call.GetReplyBuffer(), call.Payload)
+	reply, err := r.callMethod(method, call.GetReplyBuffer(), call.Payload)
 	r.memory.ReleaseInlineAllowance()
 	readerPool.Put(r)
 	switch {

@@ -62,7 +62,7 @@ func (r *reader) appendReadBatch(reply, payload []byte, method readMethod) ([]by
 // appendReadOutcome fails, and leaves reply unchanged, if the read would block or lacks memory.
 func (r *reader) appendReadOutcome(reply, entry []byte, method readMethod) ([]byte, error) {
 	extended, mark := clientrpc.BeginOutcome(reply)
-	extended, err := method(r, extended, entry)
+	extended, err := r.callMethod(method, extended, entry)
 	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, admission.ErrExhausted) {
 		return reply, err
 	}
