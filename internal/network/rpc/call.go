@@ -114,8 +114,8 @@ func selectReserve(method Method) admission.Reserve {
 
 // Detach defers the answer to the returned Responder.
 func (c *Call) Detach() Responder {
-	c.conn.detachedCount.Add(1)
-	responder := Responder{conn: c.conn, id: c.id, memory: c.conn.memory.Transfer(), queueMilliseconds: c.conn.admissionMilliseconds}
+	c.conn.getDetachedCounter(c.method).Add(1)
+	responder := Responder{conn: c.conn, id: c.id, method: c.method, memory: c.conn.memory.Transfer(), queueMilliseconds: c.conn.admissionMilliseconds}
 	// A small write needs no timer, because small reads have their own reserve.
 	if responder.memory.GetSize() > admission.MaxSmallBytes && (c.method == MethodMutate || c.method == MethodMutateBatch) {
 		responder.writeMemory = responder.memory.TransferToWrite()
@@ -190,6 +190,7 @@ func (c *Call) startHandler(ctx context.Context, handler respondingHandler, call
 type Responder struct {
 	conn   *serverConn
 	id     uint32
+	method Method
 	memory admission.Reservation // of the request
 	// writeMemory replaces memory for a large write.
 	writeMemory *admission.WriteReservation
@@ -230,7 +231,7 @@ func (r Responder) Reply(payload []byte) {
 func (r Responder) ReplyError(err error) { r.sendReply(encodeError(err)) }
 
 func (r Responder) finishCall() {
-	r.conn.detachedCount.Add(-1)
+	r.conn.getDetachedCounter(r.method).Add(-1)
 	r.memory.Release()
 	r.writeMemory.Release()
 }

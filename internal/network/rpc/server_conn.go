@@ -14,7 +14,7 @@ import (
 const (
 	// connectionBytes is what a connection is charged for its state, and for a goroutine outside the event loop.
 	connectionBytes = GoroutineBytes + 4<<10
-	// maxDetachedCalls bounds the unanswered calls of one connection.
+	// maxDetachedCalls bounds the unanswered writes of one connection, and separately its other calls.
 	maxDetachedCalls = 1 << 14
 	// replyBatchBytes is the size at which pipelined replies are written.
 	replyBatchBytes = 32 << 10
@@ -42,12 +42,13 @@ func extendStallTimeout(remainingTime time.Duration, byteCount int) time.Duratio
 
 // serverConn is the server's side of a connection.
 type serverConn struct {
-	server        *Server
-	identity      transport.Identity
-	ctx           context.Context
-	cancel        context.CancelFunc
-	writer        frameWriter
-	detachedCount atomic.Int32
+	server   *Server
+	identity transport.Identity
+	ctx      context.Context
+	cancel   context.CancelFunc
+	writer   frameWriter
+	// Writes are apart, because they stay unanswered while the log is stalled, and reads must go on.
+	detachedCount, detachedWriteCount atomic.Int32
 	// hasEnded follows ctx, whose Err costs two cache misses for each request.
 	hasEnded atomic.Bool
 	// isInBatch promises that the reader will soon flush the writer's queue.
@@ -151,7 +152,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 		call.ReplyError(Errorf(CodeUnavailable, "method %d is not served yet: %s", h.kind, startingCause))
 	case handler == nil:
 		call.ReplyError(Errorf(CodeInvalid, "method %d is not served on this port", h.kind))
-	case c.detachedCount.Load() >= maxDetachedCalls:
+	case c.getDetachedCounter(call.method).Load() >= maxDetachedCalls:
 		call.ReplyError(Errorf(CodeOverloaded, "connection has %d unanswered calls", maxDetachedCalls))
 	default:
 		if c.server.authorize != nil {
@@ -166,6 +167,13 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	call.Payload, c.admissionMilliseconds = nil, 0
 	c.memory.Release()
 	return nil
+}
+
+func (c *serverConn) getDetachedCounter(method Method) *atomic.Int32 {
+	if method == MethodMutate || method == MethodMutateBatch || method == MethodDeleteRange {
+		return &c.detachedWriteCount
+	}
+	return &c.detachedCount
 }
 
 func (c *serverConn) admitFrame(h header) bool {
@@ -224,7 +232,7 @@ func (c *serverConn) finishBatch() (needsEnd bool) {
 	c.replies = nil
 	c.isInBatch.Store(false)
 	c.writer.flushQueue()
-	c.isWatched = c.isWatched && c.detachedCount.Load() > 0
+	c.isWatched = c.isWatched && c.detachedCount.Load()+c.detachedWriteCount.Load() > 0
 	return c.isWatched
 }
 
