@@ -221,7 +221,7 @@ func (t *Table) Describe(ctx context.Context) (TableInfo, error) {
 }
 
 // DescribeLastKnown is [Table.Describe] that, like reads and writes, also works while the
-// coordinators have no majority. It may then miss the latest changes.
+// coordinators are late or have no majority. It may then miss the latest changes.
 func (t *Table) DescribeLastKnown(ctx context.Context) (TableInfo, error) {
 	return t.describeTable(ctx, &pb.ListTablesRequest{LastKnownTable: t.name})
 }

@@ -58,10 +58,7 @@ func (s *Server) serveClients() {
 		Replica:     s.catalog,
 		ClusterID:   s.clusterID,
 		IsFollowing: s.isFollowingCatalog,
-		ServesWithoutCoordinators: func() bool {
-			lessee := s.current.Load().lease
-			return lessee.IsValid() && !lessee.HasCoordinatorContact()
-		},
+		HasLease:    func() bool { return s.current.Load().lease.IsValid() },
 		Synchronize: s.synchronizeCatalog,
 		Authorize:   access.Authorize,
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
@@ -13,8 +14,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// loadChunkCount chunks of a RangeMap answer one load.
-const loadChunkCount = 256
+const (
+	// loadChunkCount chunks of a RangeMap answer one load.
+	loadChunkCount = 256
+	// lastKnownTimeout is how long a read that needs a table's description waits for a silent coordinator.
+	lastKnownTimeout = 50 * time.Millisecond
+)
 
 var errNotFollowing = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
 
@@ -25,9 +30,8 @@ type ServiceConfig struct {
 	// IsFollowing reports whether the server is in contact with the coordinators,
 	// so that the replica receives their changes. Nil means always.
 	IsFollowing func() bool
-	// ServesWithoutCoordinators reports whether the server holds a lease although no majority
-	// of the coordinators answers it. Nil means never.
-	ServesWithoutCoordinators func() bool
+	// HasLease reports whether the server holds a lease. Nil means never.
+	HasLease func() bool
 	// Synchronize returns once the replica has every change committed before the
 	// call. It precedes only the answers that a stale replica would get wrong: a
 	// missing table, a missing right and the list of tables. It is optional.
@@ -55,8 +59,8 @@ func NewService(config ServiceConfig) *Service {
 	if config.IsFollowing == nil {
 		config.IsFollowing = func() bool { return true }
 	}
-	if config.ServesWithoutCoordinators == nil {
-		config.ServesWithoutCoordinators = func() bool { return false }
+	if config.HasLease == nil {
+		config.HasLease = func() bool { return false }
 	}
 	if config.Authorize == nil {
 		config.Authorize = func(transport.Identity, pb.Right, *pb.Table) error { return nil }
@@ -130,16 +134,38 @@ func (s *Service) listTables(ctx context.Context, request *pb.ListTablesRequest)
 	if err := s.checkCertificate(ctx); err != nil {
 		return nil, err
 	}
-	snapshot := s.config.Replica.GetSnapshot()
-	if table := snapshot.GetTableByName(request.GetLastKnownTable()); !isReady(table) || s.checkReadRight(ctx, table) != nil || !s.config.ServesWithoutCoordinators() {
-		var err error
-		if snapshot, err = s.getCurrentSnapshot(ctx); err != nil {
-			return nil, err
-		}
+	snapshot, err := s.selectListedSnapshot(ctx, request.GetLastKnownTable())
+	if err != nil {
+		return nil, err
 	}
 	return &pb.ListTablesResponse{Tables: slices.DeleteFunc(snapshot.ListTables(), func(table *pb.Table) bool {
 		return !isReady(table) || s.checkReadRight(ctx, table) != nil
 	})}, nil
+}
+
+// selectListedSnapshot returns the current snapshot. For a table that the caller may read, the replica's
+// suffices if the coordinators are late, because a grant, a drop and a new schema wait for every server with a lease.
+func (s *Service) selectListedSnapshot(ctx context.Context, lastKnownTable string) (*Snapshot, error) {
+	findLastKnown := func() *Snapshot {
+		hasLease, snapshot := s.config.HasLease(), s.config.Replica.GetSnapshot()
+		if table := snapshot.GetTableByName(lastKnownTable); hasLease && isReady(table) && s.checkReadRight(ctx, table) == nil {
+			return snapshot
+		}
+		return nil
+	}
+	if findLastKnown() != nil {
+		if s.config.IsFollowing() {
+			synchronizationContext, cancel := context.WithTimeout(ctx, lastKnownTimeout)
+			defer cancel()
+			if snapshot, err := s.getCurrentSnapshot(synchronizationContext); err == nil {
+				return snapshot, nil
+			}
+		}
+		if snapshot := findLastKnown(); snapshot != nil {
+			return snapshot, nil
+		}
+	}
+	return s.getCurrentSnapshot(ctx)
 }
 
 func isReady(table *pb.Table) bool {

@@ -37,7 +37,7 @@ func Export(ctx context.Context, table *client.Table, destination io.Writer, opt
 	if options.Format == FormatParquet && options.Selection.KeysOnly {
 		return errors.New("--keys-only selects no cell, but Parquet has one record per cell; export CSV or JSON Lines")
 	}
-	info, err := table.Describe(ctx)
+	info, err := table.DescribeLastKnown(ctx)
 	if err != nil {
 		return err
 	}
