@@ -91,7 +91,9 @@ func TestReplicaMoveGivesWayToAnEviction(t *testing.T) {
 	runWithStalledReplicaMoves(t, func(f *fixture, stalled *pb.RegionStatus) {
 		defer f.injectLatency(latencyFaults["throttle"], stalled.Server)()
 		startTime := time.Now()
-		f.waitUntil("its regions have other owners", func() bool { return !slices.Contains(f.listOwners(), stalled.Server) })
+		f.waitUntil("other owners have opened its regions", func() bool {
+			return !slices.ContainsFunc(f.listRegions(), func(region *pb.RegionStatus) bool { return region.Server == stalled.Server || region.Report == nil })
+		})
 		f.requireAllOpen()
 		require.Less(f.t, time.Since(startTime), 5*time.Second)
 		require.EqualValues(f.t, 1, f.getLeaderCounters().FenceCount.Load())
