@@ -325,6 +325,7 @@ public final class CatchUp {
     openTargetConnection(settings).close();
     prepareSource(settings, getTableName(settings, SOURCE_PROPERTY));
     checkEnableTime(settings, since.plus(OVERLAP));
+    InitialCopy.checkFamilies(settings, arguments[0], arguments[1]);
     // The paths contain commas.
     settings.set(WALPlayer.INPUT_FILES_SEPARATOR_KEY, ";");
     settings.set(FileInputFormat.INPUT_DIR, String.join(";", listLogs(settings, since)));
@@ -341,6 +342,9 @@ public final class CatchUp {
     job.setOutputFormatClass(TableOutputFormat.class);
     TableMapReduceUtil.addDependencyJars(job);
     TableMapReduceUtil.initCredentials(job);
-    System.exit(job.waitForCompletion(true) ? 0 : 1);
+    boolean isSuccessful = job.waitForCompletion(true);
+    // The source's limits can be raised while the job runs.
+    InitialCopy.checkFamilies(settings, arguments[0], arguments[1]);
+    System.exit(isSuccessful ? 0 : 1);
   }
 }

@@ -62,7 +62,7 @@ public final class InitialCopy {
     }
   }
 
-  private static void checkFamilies(Configuration settings, String sourceName, String targetName)
+  static void checkFamilies(Configuration settings, String sourceName, String targetName)
       throws IOException {
     try (Connection sourceConnection = ConnectionFactory.createConnection(settings);
         Connection targetConnection = CatchUp.openTargetConnection(settings);
