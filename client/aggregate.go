@@ -26,6 +26,7 @@ type AggregateOptions struct {
 	// the key up to that time.
 	GroupPeriod string
 	// TimeZone is the zone of GroupPeriod's calendar, such as "Europe/Berlin" or "UTC+1". The default is UTC.
+	// The servers apply this process's rules for it. Those of release 0.6.0 or earlier refuse a zone whose offset has ever changed.
 	TimeZone string
 	// IntervalEnd says that each time is the end of an interval, so that the reading of midnight counts
 	// in the day before it. Servers of release 0.5.0 refuse it, and a fixed offset as TimeZone.
@@ -87,8 +88,13 @@ func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOpti
 	if options.Int64 {
 		job.query.Encoding = aggregate.EncodingInt64
 	}
+	location, zoneErr := job.query.BindZone()
 	return func(yield func(Group, error) bool) {
-		location, convertErr := job.query.LoadLocation()
+		if zoneErr != nil {
+			yield(Group{}, t.wrapError("aggregate from", keys.Start, zoneErr))
+			return
+		}
+		var convertErr error
 		err := job.yieldGroups(ctx, keys, func(group *aggregate.Group) bool {
 			result := Group{Prefix: append([]byte{}, group.Prefix...), Count: group.Count, Sum: group.Sum.String(), Min: group.Min.String(), Max: group.Max.String()}
 			if options.GroupPeriod != "" {

@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
+	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
 
 // sessionZone stands for the time zone at execution in serverOperand.TimeZone.
@@ -24,6 +25,12 @@ func (o *serverOperand) buildOperand(x *execution) aggregate.Operand {
 	operand := o.Operand
 	if operand.TimeZone == sessionZone {
 		operand.TimeZone = x.Location.String()
+	}
+	if operand.Function == aggregate.TimeBin && !operand.IsLocal {
+		operand.TimeZone = ""
+	} else if operand.TimeZone != "" {
+		zone, _ := timezone.LoadZone(operand.TimeZone) // value.FindLocation has loaded it.
+		operand.TimeZone = zone.Rules.Text
 	}
 	return operand
 }

@@ -1,12 +1,9 @@
 package aggregate
 
 import (
-	"fmt"
 	"math"
-	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
@@ -14,39 +11,12 @@ import (
 const (
 	microsecondsPerSecond = 1_000_000
 	secondsPerDay         = 24 * 3600
-	maxCachedZoneCount    = 256
 )
-
-// zoneCache saves the pages of a query from reading a zone's file.
-var zoneCache struct {
-	sync.Mutex
-	locations map[string]*time.Location
-}
-
-func loadLocation(name string) (*time.Location, error) {
-	zoneCache.Lock()
-	location := zoneCache.locations[name]
-	zoneCache.Unlock()
-	if location != nil {
-		return location, nil
-	}
-	location, err := timezone.LoadLocation(name)
-	if err != nil || location == time.Local { // Local would differ between the servers.
-		return nil, fmt.Errorf("time zone is %.64q, expected a name such as Europe/Berlin, or an offset such as UTC+1: %w", name, row.ErrInvalid)
-	}
-	zoneCache.Lock()
-	defer zoneCache.Unlock()
-	if len(zoneCache.locations)%maxCachedZoneCount == 0 {
-		zoneCache.locations = map[string]*time.Location{}
-	}
-	zoneCache.locations[name] = location
-	return location, nil
-}
 
 // operand evaluates an Operand. It keeps its last results, since consecutive times are close.
 type operand struct {
 	Operand
-	location *time.Location
+	rules *timezone.Rules
 	// query is that of timePeriodStart.
 	query *Query
 	// The times from zoneStartSeconds until before zoneEndSeconds have the UTC offset offsetSeconds.
@@ -124,13 +94,7 @@ func (o *operand) findLastEqual(microseconds int64) int64 {
 // getOffset returns the UTC offset in seconds at a time.
 func (o *operand) getOffset(seconds int64) int64 {
 	if seconds < o.zoneStartSeconds || seconds >= o.zoneEndSeconds {
-		local := time.Unix(seconds, 0).In(o.location)
-		_, offset := local.Zone()
-		start, end := local.ZoneBounds()
-		o.zoneStartSeconds, o.zoneEndSeconds, o.offsetSeconds = start.Unix(), end.Unix(), int64(offset)
-		if end.IsZero() {
-			o.zoneEndSeconds = math.MaxInt64
-		}
+		o.offsetSeconds, o.zoneStartSeconds, o.zoneEndSeconds = o.rules.FindSpan(seconds)
 	}
 	return o.offsetSeconds
 }
@@ -193,7 +157,7 @@ func (o *operand) truncateTime(localSeconds, offset int64) int64 {
 	}
 	start, _ = TruncateDay(o.Unit, start)
 	if o.result = start.Unix(); !o.IsLocal {
-		o.result -= timezone.FindLocalOffset(o.result, o.location)
+		o.result -= o.rules.FindLocalOffset(o.result)
 	}
 	return o.result
 }

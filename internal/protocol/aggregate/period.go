@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/timezone"
 )
 
 // Period is a unit of the calendar by which rows are grouped. The values are part of the
@@ -22,15 +23,15 @@ const (
 // startTimeBytes is the size of the Unix seconds with which the Prefix of a period's group ends.
 const startTimeBytes = 8
 
-// LoadLocation validates the period, and returns its zone.
-func (q Query) LoadLocation() (*time.Location, error) {
+func (q Query) validatePeriod() error {
 	switch {
 	case q.Period == "" && q.TimeZone == "" && !q.IsIntervalEnd:
-		return time.UTC, nil
+		return nil
 	case q.Period != PeriodHour && q.Period != PeriodDay && q.Period != PeriodMonth:
-		return nil, fmt.Errorf("group period is %.64q, expected hour, day or month: %w", q.Period, row.ErrInvalid)
+		return fmt.Errorf("group period is %.64q, expected hour, day or month: %w", q.Period, row.ErrInvalid)
 	}
-	return loadLocation(q.TimeZone)
+	_, err := loadRules(q.TimeZone)
+	return err
 }
 
 // CutStartTime divides the Prefix of a period's group into the key's bytes and the period's start.
@@ -42,46 +43,32 @@ func CutStartTime(prefix []byte) (keyPrefix []byte, startTime time.Time, _ error
 	return prefix[:keyBytes], time.Unix(int64(binary.BigEndian.Uint64(prefix[keyBytes:])), 0), nil
 }
 
-// getBounds returns the period that contains a local time, as if its UTC offset never changed.
-func (p Period) getBounds(local time.Time) (start, end time.Time) {
-	_, offset := local.Zone()
-	zone := time.FixedZone("", offset)
-	year, month, day := local.Date()
-	switch p {
-	case PeriodHour:
-		start = time.Date(year, month, day, local.Hour(), 0, 0, 0, zone)
-		return start, start.Add(time.Hour)
-	case PeriodDay:
-		start = time.Date(year, month, day, 0, 0, 0, 0, zone)
-		return start, start.AddDate(0, 0, 1)
-	default:
-		start = time.Date(year, month, 1, 0, 0, 0, 0, zone)
-		return start, start.AddDate(0, 1, 0)
+// getBounds returns the Unix seconds of the period that contains a time, as if its UTC offset never changed.
+func (p Period) getBounds(seconds, offset int64) (start, end int64) {
+	if length := p.getUsualSeconds(); length > 0 {
+		start = roundDown(seconds+offset, length) - offset
+		return start, start + length
 	}
+	year, month, _ := time.Unix(seconds+offset, 0).UTC().Date()
+	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).Unix() - offset, time.Date(year, month+1, 1, 0, 0, 0, 0, time.UTC).Unix() - offset
 }
 
-// findStart returns the first instant of the period that contains a local time. A repeated
+// findStart returns the first second of the period that contains a time. A repeated
 // hour is two periods, and a change of the UTC offset begins an hour.
 // A day need not begin at midnight, which some zones skip or repeat.
-func (p Period) findStart(local time.Time) time.Time {
-	start, _ := p.getBounds(local)
-	transition, _ := local.ZoneBounds()
-	if transition.Before(start) {
-		return start
-	}
-	previous := transition.Add(-time.Second)
-	if p == PeriodHour {
-		// ZoneBounds also reports the start of a year, and a change of only the zone's name.
-		_, offset := local.Zone()
-		if _, previousOffset := previous.Zone(); previousOffset != offset {
+func (p Period) findStart(rules *timezone.Rules, seconds int64) int64 {
+	for {
+		offset, transition, _ := rules.FindSpan(seconds)
+		start, _ := p.getBounds(seconds, offset)
+		if transition < start {
+			return start
+		}
+		previousOffset := rules.FindOffset(transition - 1)
+		if previousStart, _ := p.getBounds(transition-1, previousOffset); previousStart+previousOffset != start+offset || p == PeriodHour && previousOffset != offset {
 			return transition
 		}
-		return start
+		seconds = transition - 1
 	}
-	if previousStart, _ := p.getBounds(previous); previousStart.Format(time.DateOnly) != start.Format(time.DateOnly) {
-		return transition
-	}
-	return p.findStart(previous)
 }
 
 // findPeriodStart returns the Unix seconds at which the period that contains seconds starts.
@@ -97,9 +84,8 @@ func (o *operand) findPeriodStart(period Period, seconds int64) int64 {
 			return start
 		}
 	}
-	local := time.Unix(seconds, 0).In(o.location)
-	_, periodEnd := period.getBounds(local)
-	o.firstSeconds, o.endSeconds, o.result = seconds, min(periodEnd.Unix(), o.zoneEndSeconds), period.findStart(local).Unix()
+	_, periodEnd := period.getBounds(seconds, offset)
+	o.firstSeconds, o.endSeconds, o.result = seconds, min(periodEnd, o.zoneEndSeconds), period.findStart(o.rules, seconds)
 	return o.result
 }
 

@@ -22,7 +22,9 @@ func TestPeriodStartsWhereLocalLabelChanges(t *testing.T) {
 	} {
 		for period, layout := range map[Period]string{PeriodHour: "2006-01-02 15 -0700", PeriodDay: time.DateOnly, PeriodMonth: "2006-01"} {
 			query := Query{PrefixLength: 2, Period: period, TimeZone: zone}
-			location, err := query.LoadLocation()
+			location, err := query.BindZone()
+			require.NoError(t, err)
+			rules, err := loadRules(query.TimeZone)
 			require.NoError(t, err)
 			namer := NewReducer(&Plan{Query: &query})
 			expectedStart := time.Date(year, 1, 1, 0, 0, 0, 0, location)
@@ -34,7 +36,7 @@ func TestPeriodStartsWhereLocalLabelChanges(t *testing.T) {
 				require.NoError(t, err)
 				keyPrefix, start, err := CutStartTime(name)
 				require.NoError(t, err)
-				if string(keyPrefix) != "42#" || !start.Equal(expectedStart) || !period.findStart(local).Equal(expectedStart) {
+				if string(keyPrefix) != "42#" || !start.Equal(expectedStart) || period.findStart(rules, local.Unix()) != expectedStart.Unix() {
 					t.Fatalf("%s of %v: prefix=%q, start=%v, expected %v", period, local, keyPrefix, start, expectedStart)
 				}
 			}

@@ -30,17 +30,17 @@ func convertFlag(isSet bool) int {
 
 // Encode returns the plan without its Ranges, which differ between requests.
 func (p *Plan) Encode() ([]byte, error) {
-	encoding := p.Schema.GetEncoding()
+	encoding, zones := p.Schema.GetEncoding(), zoneTable{}
 	buffer := append(appendNumbers(make([]byte, 0, len(encoding)+128), len(encoding)), encoding...)
-	buffer = appendPredicate(p.Skip.Rest.Append(appendNumbers(buffer, p.Skip.PartCount)), p.Filter)
+	buffer = zones.appendPredicate(p.Skip.Rest.Append(appendNumbers(buffer, p.Skip.PartCount)), p.Filter)
 	buffer = appendNumbers(appendNumbers(buffer, convertFlag(p.IsReverse), p.Limit, p.PrefixLimit, p.PrefixPartCount, len(p.Columns)), p.Columns...)
 	buffer = appendNumbers(buffer, len(p.GroupKeys))
 	for index := range p.GroupKeys {
-		buffer = appendOperand(buffer, &p.GroupKeys[index])
+		buffer = zones.appendOperand(buffer, &p.GroupKeys[index])
 	}
 	buffer = appendNumbers(buffer, len(p.Aggregates))
 	for _, aggregate := range p.Aggregates {
-		buffer = appendPredicate(appendNumbers(buffer, int(aggregate.Function), aggregate.Column), aggregate.Filter)
+		buffer = zones.appendPredicate(appendNumbers(buffer, int(aggregate.Function), aggregate.Column), aggregate.Filter)
 	}
 	buffer = appendNumbers(buffer, p.TopRowCount, len(p.SortKeys))
 	for _, key := range p.SortKeys {
@@ -63,27 +63,27 @@ func checkPlanSize(encoding []byte) error {
 	return nil
 }
 
-func appendOperand(buffer []byte, o *Operand) []byte {
+func (zones zoneTable) appendOperand(buffer []byte, o *Operand) []byte {
 	if buffer = appendNumbers(buffer, o.Column, int(o.Function), convertFlag(o.IsLocal)); o.isColumn() {
 		return buffer
 	}
-	buffer = row.AppendBytes(row.AppendBytes(buffer, []byte(o.Unit)), []byte(o.TimeZone))
+	buffer = row.AppendBytes(row.AppendBytes(buffer, []byte(o.Unit)), []byte(zones.abbreviateZone(o.TimeZone)))
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(o.Stride)), uint64(o.Origin))
 }
 
 // appendPredicate starts with the operator plus one, or zero for nil.
-func appendPredicate(buffer []byte, p *Predicate) []byte {
+func (zones zoneTable) appendPredicate(buffer []byte, p *Predicate) []byte {
 	if p == nil {
 		return append(buffer, 0)
 	}
 	if buffer = append(buffer, byte(p.Operator)+1); p.Operator <= OperatorNot {
 		buffer = appendNumbers(buffer, len(p.Children))
 		for index := range p.Children {
-			buffer = appendPredicate(buffer, &p.Children[index])
+			buffer = zones.appendPredicate(buffer, &p.Children[index])
 		}
 		return buffer
 	}
-	buffer = appendNumbers(appendOperand(buffer, &p.Operand), len(p.Values))
+	buffer = appendNumbers(zones.appendOperand(buffer, &p.Operand), len(p.Values))
 	for _, value := range p.Values {
 		buffer = value.AppendEncoding(buffer)
 	}
@@ -94,6 +94,7 @@ func appendPredicate(buffer []byte, p *Predicate) []byte {
 type planReader struct {
 	row.Decoder
 	termCount, valueCount int
+	zones                 zoneTable
 	err                   error
 }
 
@@ -116,7 +117,7 @@ func (r *planReader) readCountUpTo(maxCount int) int { return min(r.ReadCount(),
 func (r *planReader) readOperand() Operand {
 	o := Operand{Column: r.readInt(), Function: TimeFunction(r.readEnum()), IsLocal: r.readInt() != 0}
 	if !o.isColumn() {
-		o.Unit, o.TimeZone, o.Stride, o.Origin = TimeUnit(r.ReadBytes()), string(r.ReadBytes()), r.ReadInt64(), r.ReadInt64()
+		o.Unit, o.TimeZone, o.Stride, o.Origin = TimeUnit(r.ReadBytes()), r.zones.expandZone(string(r.ReadBytes())), r.ReadInt64(), r.ReadInt64()
 	}
 	return o
 }
@@ -161,7 +162,7 @@ func DecodePlan(encoding []byte, ranges []row.Range) (*Plan, error) {
 	if err := checkPlanSize(encoding); err != nil {
 		return nil, err
 	}
-	p, r := &Plan{Ranges: ranges}, planReader{Decoder: row.NewDecoder(encoding)}
+	p, r := &Plan{Ranges: ranges}, planReader{Decoder: row.NewDecoder(encoding), zones: zoneTable{}}
 	p.Schema, r.err = schema.Decode(r.ReadBytes())
 	p.Skip, p.Filter = SkipScan{PartCount: r.readInt(), Rest: r.ReadRange()}, r.readPredicate(1)
 	p.IsReverse, p.Limit, p.PrefixLimit, p.PrefixPartCount = r.readInt() != 0, r.readInt(), r.readInt(), r.readInt()

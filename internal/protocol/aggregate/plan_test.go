@@ -52,7 +52,7 @@ func TestTimeFunctionsAtIrregularLocalTimes(t *testing.T) {
 		instant, err := time.Parse(time.RFC3339, testCase.time)
 		require.NoError(t, err)
 		compiled := operand{Operand: testCase.operand}
-		compiled.location, err = loadLocation(compiled.TimeZone)
+		compiled.rules, err = loadRules(compiled.TimeZone)
 		require.NoError(t, err)
 		require.Equal(t, testCase.expected, compiled.evaluateTime(instant.UnixMicro()).String(), "%+v", testCase)
 	}

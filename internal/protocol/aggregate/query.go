@@ -38,7 +38,7 @@ type Query struct {
 	Encoding Encoding
 	// PrefixLength is the number of leading key bytes that name a row's group.
 	PrefixLength int
-	// Period, if set, also groups by the time in the key, in the calendar of TimeZone.
+	// Period, if set, also groups by the time in the key, in the calendar of TimeZone, which is as in Operand.
 	Period   Period
 	TimeZone string
 	// IsIntervalEnd counts a time at the boundary of two periods in the earlier one.
@@ -53,8 +53,7 @@ func (q Query) Validate() error {
 	if q.PrefixLength < 0 || q.PrefixLength > row.MaxKeyBytes {
 		return fmt.Errorf("group prefix length is %d, expected 0 to %d: %w", q.PrefixLength, row.MaxKeyBytes, row.ErrInvalid)
 	}
-	_, err := q.LoadLocation()
-	return err
+	return q.validatePeriod()
 }
 
 // Append appends what ReadQuery reads.

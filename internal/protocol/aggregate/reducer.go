@@ -153,7 +153,7 @@ func (r *Reducer) compileOperand(o Operand) *operand {
 	r.findCell(o.Column)
 	compiled := &operand{Operand: o, query: r.Query}
 	if !o.isColumn() {
-		compiled.location, _ = loadLocation(o.TimeZone) // Validate has loaded it.
+		compiled.rules, _ = loadRules(o.TimeZone) // Validate has loaded it.
 	}
 	if o.Column == r.variable {
 		r.variableOperands = append(r.variableOperands, compiled)

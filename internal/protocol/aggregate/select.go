@@ -107,7 +107,7 @@ type Operand struct {
 	Column   int
 	Function TimeFunction
 	Unit     TimeUnit
-	// TimeZone is as for timezone.LoadLocation, so UTC+1 is east of Greenwich. The default is UTC.
+	// TimeZone is a timezone.Rules.Text. A name, which earlier releases send, has each server's own rules. The default is UTC.
 	TimeZone string
 	// IsLocal first applies AT TIME ZONE. A resulting timestamp is the local time, as if that were UTC.
 	IsLocal bool

@@ -110,7 +110,7 @@ func (v *validator) checkOperand(o *Operand) schema.Type {
 	if o.isColumn() || !v.require(columnType == schema.TypeTimestamp && o.Function <= TimeExtract, "a time function is unknown, or its column is not a timestamp") {
 		return columnType
 	}
-	_, v.err = loadLocation(o.TimeZone)
+	_, v.err = loadRules(o.TimeZone)
 	switch o.Function {
 	case TimeTruncate:
 		v.require(slices.Contains(truncatedUnits, o.Unit), "the unit of a truncation is not one from second to year")

@@ -3,8 +3,10 @@ package timezone
 
 import (
 	"fmt"
+	"path"
 	"regexp"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -48,8 +50,37 @@ func FindOffset(unixSeconds int64, location *time.Location) int64 {
 
 // FindLocalOffset is FindOffset for a local time. As in PostgreSQL, a repeated time has the offset after the change, and a skipped time that before it.
 func FindLocalOffset(localSeconds int64, location *time.Location) int64 {
-	if after := FindOffset(localSeconds+86400, location); FindOffset(localSeconds-after, location) == after {
+	return chooseLocalOffset(localSeconds, func(unixSeconds int64) int64 { return FindOffset(unixSeconds, location) })
+}
+
+func chooseLocalOffset(localSeconds int64, findOffset func(unixSeconds int64) int64) int64 {
+	if after := findOffset(localSeconds + 86400); findOffset(localSeconds-after) == after {
 		return after
 	}
-	return FindOffset(localSeconds-86400, location)
+	return findOffset(localSeconds - 86400)
+}
+
+// A Zone is a location with its rules.
+type Zone struct {
+	Location *time.Location
+	Rules    *Rules
+}
+
+// zones holds a Zone by the name of its location.
+var zones sync.Map
+
+// LoadZone is LoadLocation, but returns the same result for a zone until the process ends, also if the host's database changes.
+func LoadZone(name string) (Zone, error) {
+	zone, isLoaded := zones.Load(name)
+	if !isLoaded {
+		if name != "" && path.Clean(name) != name { // Other paths of one file would fill zones without limit.
+			return Zone{}, fmt.Errorf("time zone is %.64q, expected a name such as Europe/Berlin", name)
+		}
+		location, err := LoadLocation(name)
+		if err != nil {
+			return Zone{}, err
+		}
+		zone, _ = zones.LoadOrStore(location.String(), Zone{location, NewRules(location)})
+	}
+	return zone.(Zone), nil
 }

@@ -39,6 +39,7 @@ SELECT make_date(year => 2026, month => 1, day => 1)
 SELECT (ARRAY[1, 2])[1:2]
 SELECT ARRAY[[1], [2]]
 SELECT ARRAY[ARRAY[1], ARRAY[2]]::text[]
+SELECT ARRAY[[1, 2], [3, 4]]::varchar[]
 SELECT 1::real + 1::real
 SELECT sum(volts::real) FROM readings
 SELECT 'a'::char(2)

@@ -18,7 +18,7 @@ var (
 )
 
 // FindLocation returns the zone of an IANA name or a POSIX offset: as in PostgreSQL, UTC+1 is
-// west of Greenwich. The result's name is one that timezone.LoadLocation reads.
+// west of Greenwich. timezone.LoadZone returns the result for its name.
 //
 // Abbreviations are refused, because CET is a fixed offset to PostgreSQL and has summer time elsewhere.
 func FindLocation(name string) *time.Location {
@@ -33,12 +33,12 @@ func FindLocation(name string) *time.Location {
 	} else if !zoneNamePattern.MatchString(name) {
 		panic(Errorf(FeatureNotSupported, "time zone %.100q is not supported, expected UTC or a name such as Europe/Berlin", name))
 	}
-	location, err := timezone.LoadLocation(canonicalName)
+	zone, err := timezone.LoadZone(strings.Clone(canonicalName))
 	if err != nil {
 		panic(Errorf(InvalidParameterValue, "time zone %.100q not recognized", name))
 	}
-	locations.Store(strings.Clone(name), location)
-	return location
+	locations.Store(strings.Clone(name), zone.Location)
+	return zone.Location
 }
 
 // ConvertToLocal returns the timestamp without time zone of instant.
