@@ -595,7 +595,7 @@ type ReadLogRequest struct {
 	EndPosition   uint64                 `protobuf:"varint,3,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	// A request without filter and group_filters selects every record.
 	Filter *RecordFilter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
-	// These replace filter. The reply has the records of each in turn. Releases up to 0.6.0
+	// Without filter, these select the records of several regions. Releases up to 0.6.0
 	// ignore them, and reply with every record.
 	GroupFilters  []*RecordFilter `protobuf:"bytes,5,rep,name=group_filters,json=groupFilters,proto3" json:"group_filters,omitempty"`
 	unknownFields protoimpl.UnknownFields

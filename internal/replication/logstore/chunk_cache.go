@@ -51,14 +51,12 @@ func (c *chunk) buildIndex() {
 	}
 }
 
-// selectRecords returns a copy of the records of each filter in turn, without spare capacity.
-func (c *chunk) selectRecords(filters ...*pb.RecordFilter) []byte {
+// selectRecords returns a copy of the records that filter selects, without spare capacity.
+func (c *chunk) selectRecords(filter *pb.RecordFilter) []byte {
 	visitRecords := func(visit func(encoded []byte)) {
-		for _, filter := range filters {
-			for _, offset := range c.offsetsByRegion[filter.RegionId] {
-				if record, _ := DecodeRecord(c.records[offset:]); isSelected(record, filter) {
-					visit(c.records[offset:][:record.GetSize()])
-				}
+		for _, offset := range c.offsetsByRegion[filter.RegionId] {
+			if record, _ := DecodeRecord(c.records[offset:]); record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence {
+				visit(c.records[offset:][:record.GetSize()])
 			}
 		}
 	}
@@ -82,24 +80,20 @@ func DivideRecords(request *pb.ReadLogRequest, records []byte) ([][]byte, error)
 	return divided, nil
 }
 
-func isSelected(record Record, filter *pb.RecordFilter) bool {
-	return record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence
-}
-
-// listFilters returns nil if request selects every record.
-func listFilters(request *pb.ReadLogRequest) []*pb.RecordFilter {
-	if request.Filter != nil {
-		return []*pb.RecordFilter{request.Filter}
+// FilterRecords removes, in place, those of the whole records that no filter selects.
+func FilterRecords(records []byte, filters ...*pb.RecordFilter) []byte {
+	type regionEpoch struct{ regionID, epoch uint64 }
+	afterSequences := make(map[regionEpoch]uint64, len(filters))
+	for _, filter := range filters {
+		key := regionEpoch{filter.RegionId, filter.Epoch}
+		if afterSequence, isListed := afterSequences[key]; !isListed || filter.AfterSequence < afterSequence {
+			afterSequences[key] = filter.AfterSequence
+		}
 	}
-	return request.GroupFilters
-}
-
-// FilterRecords removes, in place, those of one region's whole records that filter does not select.
-func FilterRecords(records []byte, filter *pb.RecordFilter) []byte {
 	selected := records[:0]
 	for len(records) > 0 {
 		record, _ := DecodeRecord(records)
-		if isSelected(record, filter) {
+		if afterSequence, isListed := afterSequences[regionEpoch{record.RegionID, record.Epoch}]; isListed && record.Sequence > afterSequence {
 			selected = append(selected, records[:record.GetSize()]...)
 		}
 		records = records[record.GetSize():]
@@ -124,13 +118,13 @@ func NewChunkCache(capacityBytes int64) *ChunkCache {
 	return &ChunkCache{capacityBytes: int(capacityBytes), loadSlots: make(chan struct{}, maxConcurrentLoads), chunks: map[chunkKey]*chunk{}}
 }
 
-// SelectRecords answers a request with filters. read returns the answer without them.
+// SelectRecords answers a request with a filter. read returns the answer without that filter.
 func (c *ChunkCache) SelectRecords(ctx context.Context, request *pb.ReadLogRequest, read func() ([]byte, error)) (*pb.ReadLogResponse, error) {
 	cached, err := c.getChunk(ctx, newChunkKey(request), read)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ReadLogResponse{Records: cached.selectRecords(listFilters(request)...), NextPosition: request.StartPosition + uint64(len(cached.records))}, nil
+	return &pb.ReadLogResponse{Records: cached.selectRecords(request.Filter), NextPosition: request.StartPosition + uint64(len(cached.records))}, nil
 }
 
 // GetCachedBytes returns the size of the chunks that the store has cached for replays.

@@ -179,7 +179,7 @@ func TestUnfilteredReplyIsDividedLikeAFilteredOne(t *testing.T) {
 		source := f.writeLog(f.nodes[0])
 		state, err := f.reader.getRecoveredState(f.Context(), source.Incarnation)
 		require.NoError(f, err)
-		segment, filters := state.ClosedSegments[0], []*pb.RecordFilter{{RegionId: 7, Epoch: testEpoch, AfterSequence: 1}, {RegionId: 3, Epoch: testEpoch}}
+		segment, filters := state.ClosedSegments[0], []*pb.RecordFilter{{RegionId: 7, Epoch: testEpoch, AfterSequence: 1}, {RegionId: 3, Epoch: testEpoch}, {RegionId: 3, Epoch: testEpoch, AfterSequence: 2}}
 		readRecords := func(sent []*pb.RecordFilter) (replyBytes int, divided [][]byte) {
 			request := &pb.ReadLogRequest{Incarnation: source.Incarnation, StartPosition: segment.StartPosition, EndPosition: segment.EndPosition, GroupFilters: sent}
 			response, err := f.reader.readRecords(f.Context(), segment.ServerIds, request)

@@ -35,7 +35,7 @@ var windowMutants = []mutant{
 	},
 	{
 		"replay: a region of a group gets only the records of its epoch and after its flush",
-		"replication/wal/group_member.go", "logstore.FilterRecords(part.records, filter)", "logstore.FilterRecords(part.records, &pb.RecordFilter{Epoch: filter.Epoch})",
+		"replication/wal/group_member.go", "logstore.FilterRecords(part.records, filter)", "logstore.FilterRecords(part.records, &pb.RecordFilter{RegionId: filter.RegionId, Epoch: filter.Epoch})",
 		"replication/wal", "WaitingReplaysShareOneRead",
 	},
 	{
