@@ -47,37 +47,62 @@ func getHeader(ctx context.Context, name string) string {
 	return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",")
 }
 
+// librariesByLanguage maps the language that Google's clients name in x-goog-api-client to the user agent of their gRPC library.
+var librariesByLanguage = map[string]string{"gl-go/": goUserAgent, "gl-python/": cUserAgent, "gl-node/": nodeUserAgent, "gl-java/": "grpc-java"}
+
 // isProxied reports whether a header, or the settings of the connection, show that a proxy has terminated the caller's HTTP/2 connection.
+// A proxy with the caller's own gRPC library shows neither, so false proves nothing.
 func isProxied(ctx context.Context) bool {
 	for _, header := range [...]string{"x-forwarded-for", "x-forwarded-proto", "forwarded", "via"} {
 		if getHeader(ctx, header) != "" {
 			return true
 		}
 	}
+	clientText := getHeader(ctx, "x-goog-api-client")
+	for language, library := range librariesByLanguage {
+		if strings.Contains(clientText, language) && !hasUserAgent(ctx, library) {
+			return true
+		}
+	}
 	connection := pingconn.GetConn(ctx)
-	return (hasUserAgent(ctx, goUserAgent) || hasUserAgent(ctx, cUserAgent) || hasUserAgent(ctx, nodeUserAgent)) && !connection.IsGoOrCLibraryPeer() ||
-		hasUserAgent(ctx, javaUserAgent) && !connection.IsJavaLibraryPeer()
+	return hasGoOrCLibrary(ctx) && !connection.IsGoOrCLibraryPeer() || hasUserAgent(ctx, javaUserAgent) && !connection.IsJavaLibraryPeer()
+}
+
+func hasGoOrCLibrary(ctx context.Context) bool {
+	return hasUserAgent(ctx, goUserAgent) || hasUserAgent(ctx, cUserAgent) || hasUserAgent(ctx, nodeUserAgent)
+}
+
+// hasOwnConnection reports whether the connection is recognizably that of the caller's gRPC library.
+func hasOwnConnection(ctx context.Context) bool {
+	return (hasGoOrCLibrary(ctx) || hasUserAgent(ctx, javaUserAgent)) && !isProxied(ctx)
+}
+
+func isLoopbackCaller(ctx context.Context) bool {
+	caller, _ := peer.FromContext(ctx)
+	callerHost, _, _ := net.SplitHostPort(caller.Addr.String())
+	return net.ParseIP(callerHost).IsLoopback()
 }
 
 // isDirect reports whether the caller has its own HTTP/2 connection, to an address that reaches no other gateway.
+// Beyond loopback, only the operator knows that.
 func (s *Server) isDirect(ctx context.Context) bool {
 	authority := getHeader(ctx, authorityHeader)
-	return !isProxied(ctx) && (pingconn.GetConn(ctx).IsOwnAddress(authority) ||
-		slices.ContainsFunc(s.exclusiveAddresses, func(address string) bool { return strings.EqualFold(address, authority) }))
+	if slices.ContainsFunc(s.exclusiveAddresses, func(address string) bool { return strings.EqualFold(address, authority) }) {
+		return !isProxied(ctx)
+	}
+	return isLoopbackCaller(ctx) && pingconn.GetConn(ctx).IsOwnAddress(authority) && hasOwnConnection(ctx)
 }
 
 // checkRecordedCaller refuses a caller without cookies, unless each of its resends will find the records of package pending.
 func (s *Server) checkRecordedCaller(ctx context.Context) error {
 	const prefix = "write refused, because this client sends no cookie and its resend could apply twice: "
-	caller, _ := peer.FromContext(ctx)
-	callerHost, _, _ := net.SplitHostPort(caller.Addr.String())
 	switch authority := getHeader(ctx, authorityHeader); {
 	case isProxied(ctx):
 		return status.Error(codes.FailedPrecondition, prefix+"it connects through an HTTP/2 proxy. Run a gateway on the client's machine and dial it directly")
 	case !s.isDirect(ctx):
-		return status.Errorf(codes.FailedPrecondition, prefix+"it dialed %.300q, which may reach other gateways. Dial a gateway's own IP address, "+
-			"or, if that address reaches only this gateway, start it with --exclusive-address %.300s", authority, authority)
-	case s.stateLifetime == StateOutlivesNoCaller || s.stateLifetime == StateOutlivesLoopbackCallers && !net.ParseIP(callerHost).IsLoopback():
+		return status.Errorf(codes.FailedPrecondition, prefix+"it dialed %.300q, which may reach other gateways or an HTTP/2 proxy. "+
+			"If it reaches only this gateway, without such a proxy, start the gateway with --exclusive-address %.300s", authority, authority)
+	case s.stateLifetime == StateOutlivesNoCaller || s.stateLifetime == StateOutlivesLoopbackCallers && !isLoopbackCaller(ctx):
 		return status.Error(codes.FailedPrecondition, prefix+"the gateway's default state directory can be lost while the client runs. "+
 			"Start the gateway with a --state-dir on a persistent volume")
 	default:

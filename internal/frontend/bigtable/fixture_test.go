@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"testing"
 	"testing/synctest"
 
@@ -79,19 +80,25 @@ func (f *fixture) startAdapter(hostName string, tlsConfig *tls.Config) (*Server,
 }
 
 func (f *fixture) startAdapterWithState(hostName, stateDirectory string, tlsConfig *tls.Config) (*Server, string) {
-	return f.startAdapterWithConfig(hostName, Config{StateDirectory: stateDirectory, TLS: tlsConfig, ExclusiveAddresses: []string{tlsAuthority}})
+	return f.startAdapterWithConfig(hostName, Config{StateDirectory: stateDirectory, TLS: tlsConfig, ExclusiveAddresses: []string{tlsAuthority}, HasSingleProxy: true})
 }
 
-// startAdapterWithConfig sets the network, the seeds and the logger of config.
+// startAdapterWithConfig declares the gateway's own address as exclusive.
 func (f *fixture) startAdapterWithConfig(hostName string, config Config) (*Server, string) {
-	host, address := f.Fabric.GetHost(hostName), hostName+":3"
-	listener, err := host.Listen(address)
+	address := hostName + ":3"
+	listener, err := f.Fabric.GetHost(hostName).Listen(address)
 	require.NoError(f.t, err)
-	config.Client.Network, config.Client.Seeds, config.Logger = host, f.GetClientConfig().Seeds, slog.New(slog.DiscardHandler)
+	config.ExclusiveAddresses = append(config.ExclusiveAddresses, address)
+	return f.serveAdapter(hostName, listener, config), address
+}
+
+// serveAdapter sets the network, the seeds and the logger of config.
+func (f *fixture) serveAdapter(hostName string, listener net.Listener, config Config) *Server {
+	config.Client.Network, config.Client.Seeds, config.Logger = f.Fabric.GetHost(hostName), f.GetClientConfig().Seeds, slog.New(slog.DiscardHandler)
 	adapter, err := Start(listener, config)
 	require.NoError(f.t, err)
 	f.t.Cleanup(adapter.Close)
-	return adapter, address
+	return adapter
 }
 
 func (f *fixture) dialAdapter(address string, options ...grpc.DialOption) stubs {

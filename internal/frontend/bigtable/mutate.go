@@ -45,8 +45,10 @@ const (
 	// protectedByHeaderCookie is for a call that some releases of the Go client resend, and others send only once. Its first
 	// attempt must apply, so it needs the caller's own confirmation of the cookie, which an HTTP/2 proxy prevents.
 	protectedByHeaderCookie
-	// protectedByCaller is for a call that has only tokens to identify it, or that its client sends only once.
+	// protectedByCaller is for a call that its client sends only once.
 	protectedByCaller
+	// protectedByTokens is for a call that has only tokens to identify it.
+	protectedByTokens
 	// protectedByRecords is for any other call; see resend.go.
 	protectedByRecords
 )
@@ -58,7 +60,7 @@ func selectProtection(ctx context.Context, request dataRequest, sources []rowWri
 	case !supportsCookies(ctx) && slices.ContainsFunc(sources, func(source rowWrite) bool { return !hasToken(source) }):
 		return protectedByRecords
 	case !supportsCookies(ctx):
-		return protectedByCaller
+		return protectedByTokens
 	case !hasUserAgent(ctx, goUserAgent):
 		return protectedByCookie
 	}
@@ -140,7 +142,7 @@ func (s *Server) applyWrites(ctx context.Context, request dataRequest, sources [
 		if refusal := s.checkRecordedCaller(ctx); refusal != nil {
 			return nil, cmp.Or(err, refusal)
 		}
-	case err != nil:
+	case err != nil || protection == protectedByTokens:
 	case protection == protectedByCaller:
 		err = s.preventRepetition(ctx)
 	default:

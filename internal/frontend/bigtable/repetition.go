@@ -25,12 +25,18 @@ func isSentOnce(fullMethodName string) bool {
 }
 
 // preventRepetition succeeds once a possible proxy has the reply's headers. A proxy that loses its gateway before that
-// may refuse the stream, as HAProxy does, and the caller's gRPC library then repeats the call by itself.
+// may refuse the stream, as HAProxy does, and the caller's gRPC library then repeats the call by itself. Only the
+// nearest proxy confirms the headers, and no call shows how many it has passed.
 func (s *Server) preventRepetition(ctx context.Context) error {
-	if s.isDirect(ctx) {
+	switch {
+	case s.isDirect(ctx):
 		return nil
+	case s.hasSingleProxy || hasOwnConnection(ctx):
+		return confirmHeaders(ctx)
+	default:
+		return status.Error(codes.FailedPrecondition, "call refused, because it may have passed an HTTP/2 proxy, and behind two of those gRPC can repeat it. "+
+			"If no caller passes more than one, sidecars included, start the gateway with --single-proxy")
 	}
-	return confirmHeaders(ctx)
 }
 
 // confirmHeaders sends the reply's headers, and succeeds once the peer has read them.

@@ -64,8 +64,10 @@ type Config struct {
 	// StateDirectory holds the pending writes. The next process must get the same one.
 	StateDirectory string
 	StateLifetime  StateLifetime
-	// ExclusiveAddresses are the HOST:PORT addresses that reach no other gateway, besides those of the listener.
+	// ExclusiveAddresses are the HOST:PORT addresses that reach only this gateway, without an HTTP/2 proxy, besides that of a loopback listener.
 	ExclusiveAddresses []string
+	// HasSingleProxy says that no call passes more than one HTTP/2 proxy.
+	HasSingleProxy bool
 	// Client configures the native client, which needs a node's rights if TLS is set.
 	Client client.Config
 	// TLS secures the port. Nil selects plaintext.
@@ -80,6 +82,7 @@ type Server struct {
 	pendingWrites      *pending.Tracker
 	stateLifetime      StateLifetime
 	exclusiveAddresses []string
+	hasSingleProxy     bool
 	stopFollowing      context.CancelFunc
 	delegates          delegatedClients
 	granularities      granularityCache
@@ -116,7 +119,7 @@ type (
 // Start serves on listener until Close, which also closes listener.
 func Start(listener net.Listener, config Config) (*Server, error) {
 	s := &Server{logger: config.Logger, health: health.NewServer(), delegates: delegatedClients{config: config.Client}}
-	s.stateLifetime, s.exclusiveAddresses = config.StateLifetime, config.ExclusiveAddresses
+	s.stateLifetime, s.exclusiveAddresses, s.hasSingleProxy = config.StateLifetime, config.ExclusiveAddresses, config.HasSingleProxy
 	certificate := s.delegates.loadCertificate()
 	err := s.delegates.replaceClients()
 	if err != nil {

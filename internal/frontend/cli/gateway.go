@@ -36,6 +36,7 @@ type gatewayFlags struct {
 	postgresListen      string
 	stateDirectory      string
 	exclusiveAddresses  []string
+	hasSingleProxy      bool
 	memoryMiB           int64
 	plaintext, insecure bool
 }
@@ -59,8 +60,10 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&f.httpListen, "http-listen", "", "address of /metrics and /healthz (default: none)")
 	flags.StringVar(&f.stateDirectory, "state-dir", "", "`DIRECTORY` that outlives the process, for the writes of clients without cookies, such as Python and Node "+
 		"(default: $STATE_DIRECTORY, /dev/shm in Kubernetes, or ~/.local/state/regiondb)")
-	flags.StringSliceVar(&f.exclusiveAddresses, "exclusive-address", nil, "`HOST:PORT` that reaches only this gateway, such as a container's mapped port, "+
-		"so that Python and Node clients may write through it; repeatable")
+	flags.StringSliceVar(&f.exclusiveAddresses, "exclusive-address", nil, "`HOST:PORT` that reaches only this gateway, without an HTTP/2 proxy, "+
+		"so that Python and Node clients may write through it from beyond loopback; repeatable")
+	flags.BoolVar(&f.hasSingleProxy, "single-proxy", false, "declare that no call passes more than one HTTP/2 proxy, "+
+		"so that increments, conditional writes and administrative changes may pass it")
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.plaintext, "plaintext", false, "accept callers without TLS, and give them the rights of --certs")
 	flags.BoolVar(&f.insecure, "insecure", false, "allow plaintext beyond loopback: anyone who reaches the port has the gateway's rights")
@@ -106,9 +109,6 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	}
 	defer listener.Close()
 	port, stateLifetime := listener.Addr().(*net.TCPAddr).Port, bigtable.StateOutlivesAllCallers
-	if hostName, err := os.Hostname(); err == nil {
-		f.exclusiveAddresses = append(f.exclusiveAddresses, fmt.Sprint(hostName, ":", port))
-	}
 	if f.stateDirectory == "" {
 		f.stateDirectory, err = chooseStateDirectory(listStateRoots(), port)
 		if err != nil {
@@ -120,7 +120,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	followCertificate(dialCredentials, logger)
 	callBudget := budget.newGatewayBudget()
 	gateway, err := bigtable.Start(listener, bigtable.Config{
-		StateDirectory: f.stateDirectory, StateLifetime: stateLifetime, ExclusiveAddresses: f.exclusiveAddresses,
+		StateDirectory: f.stateDirectory, StateLifetime: stateLifetime, ExclusiveAddresses: f.exclusiveAddresses, HasSingleProxy: f.hasSingleProxy,
 		Client: config, TLS: credentials.NewListenConfig(), Budget: callBudget, Logger: logger,
 	})
 	if err != nil {

@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, proxyMutants...) }
 
 var proxyMutants = []mutant{
 	{
+		"a call that is sent once passes no undeclared proxy",
+		"frontend/bigtable/repetition.go", `s.hasSingleProxy || hasOwnConnection(ctx)`, `true`,
+		"frontend/bigtable", "UndeclaredPath",
+	},
+	{
 		"cookie: each attempt takes its request ids from the cookie",
 		"frontend/bigtable/cookie_write.go", `extension.WithSharedID(write.Mutation, write.cookieID, write.cookieTableID)`, `_ = write`,
 		"frontend/bigtable", "AttemptsWithOneCookieApplyOnce",
