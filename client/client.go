@@ -108,6 +108,8 @@ type Table struct {
 	reusesRows bool
 	// admitRow may be nil.
 	admitRow rowAdmission
+	// binding may be nil.
+	binding *tableBinding
 	// writerToken is zero, or lets batches, range deletions, ingestions and alterations change a follower.
 	writerToken uint64
 	// hasUnboundedUploadWait exempts the beginning of an upload from the default timeout.

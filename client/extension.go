@@ -110,7 +110,7 @@ func (extensions) StartEcho(t *Table, ctx context.Context, key []byte, requestBy
 func (extensions) ConvertCells(cells []Cell) []row.Cell { return castSlice[row.Cell](cells) }
 
 func (extensions) WithRowAdmission(t *Table, admitRow func(cellCount, encodedBytes int) error) *Table {
-	return &Table{client: t.client, name: t.name, reusesRows: true, admitRow: admitRow}
+	return &Table{client: t.client, name: t.name, reusesRows: true, admitRow: admitRow, binding: new(tableBinding)}
 }
 
 func (extensions) WithUnboundedUploadWait(t *Table) *Table {

@@ -152,6 +152,8 @@ func (o *operation) findRoute(target clientrpc.Target) (result route, err error)
 	}
 	if result.target.TableID == clientrpc.SystemTableID {
 		result.server.connection = router.listCandidates()[0]
+	} else if err == nil {
+		err = o.table.binding.checkTableID(result.target.TableID)
 	}
 	return result, err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -15,6 +16,10 @@ func (extensions) WithSharedID(m *Mutation, id row.RequestID, tableID uint64) *M
 	m.id, m.hasSharedID, m.sharedTableID = id, true, tableID
 	return m
 }
+
+func (extensions) WithTableID(m *Mutation, tableID uint64) { m.sharedTableID = tableID }
+
+func (extensions) IsTableReplaced(err error) bool { return errors.Is(err, errTableReplaced) }
 
 func (extensions) ObserveRequestID(m *Mutation, observeID func(row.RequestID) error) {
 	m.observeID = observeID

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -88,6 +89,7 @@ func (a *admin) claimTableName(ctx context.Context, definition *pb.Table, region
 		if err != nil {
 			return table, err
 		}
+		definition.PredecessorEndTime = a.estimatePredecessorEnd(definition.Name)
 		_, err = a.store.CreateTable(ctx, definition)
 		if err != nil && !errors.Is(err, metastore.ErrAlreadyExists) {
 			return table, err
@@ -100,6 +102,18 @@ func (a *admin) claimTableName(ctx context.Context, definition *pb.Table, region
 	default:
 		return table, fmt.Errorf("another request is creating or dropping table %q", table.Name)
 	}
+}
+
+// maxRequestTimeError is the error of a time in whole seconds, or of a clock that a client does not correct.
+const maxRequestTimeError = 2 * time.Second
+
+// estimatePredecessorEnd returns pb.Table.PredecessorEndTime. A purged table leaves no record, so any name may have
+// had one. Without a record the time is earlier, so that the first writes of a new table are not refused.
+func (a *admin) estimatePredecessorEnd(name string) int64 {
+	if _, err := a.resolveDroppedTable(name); err != nil {
+		return estimateTime(a.timeKeeper) - maxRequestTimeError.Microseconds()
+	}
+	return estimateTime(a.timeKeeper)
 }
 
 // createRegions adds the regions that do not exist yet. Their ids follow from

@@ -84,6 +84,9 @@ var (
 	// WithRowAdmission is WithRowReuse, and its gets and scans call admitRow, on the caller's
 	// goroutine, before they decode a large row. Its error ends the read.
 	WithRowAdmission = functions.WithRowAdmission
+	// BindTable makes a handle of WithRowAdmission fail with client.ErrTableNotFound, instead of
+	// reading any later table than the one that it has last read.
+	BindTable = functions.BindTable
 	// WithUnboundedUploadWait returns a handle whose Ingest waits beyond the client's timeout, as
 	// long as its context lasts, at a server that other uploads fill.
 	WithUnboundedUploadWait = functions.WithUnboundedUploadWait

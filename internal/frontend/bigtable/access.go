@@ -30,7 +30,9 @@ type openedTable struct {
 	name string
 	// hasMilliseconds reports whether the granularity is MILLIS.
 	hasMilliseconds func() (bool, error)
-	hasHBaseCaller  bool
+	// getIdentity is identityCache.getIdentity.
+	getIdentity    func(minID uint64) (tableIdentity, error)
+	hasHBaseCaller bool
 }
 
 // dataRequest is a request of the data API.
@@ -57,7 +59,10 @@ func (s *Server) openTable(ctx context.Context, request dataRequest) (openedTabl
 		return openedTable{}, err
 	}
 	hasMilliseconds := sync.OnceValues(func() (bool, error) { return s.granularities.hasMilliseconds(ctx, s.getOwnClient().Table(name), name) })
-	return openedTable{cluster.Table(name), name, hasMilliseconds, hasUserAgent(ctx, hbaseUserAgent)}, nil
+	getTableIdentity := func(minID uint64) (tableIdentity, error) {
+		return s.identities.getIdentity(ctx, s.getOwnClient().Table(name), name, minID)
+	}
+	return openedTable{cluster.Table(name), name, hasMilliseconds, getTableIdentity, hasUserAgent(ctx, hbaseUserAgent)}, nil
 }
 
 // GetCallerClient returns the native client that has the rights and limits of a caller. A new

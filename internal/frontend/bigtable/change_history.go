@@ -14,13 +14,13 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 )
 
-// findCurrentCursor returns the cursor that follows the last write of each region of keys.
+// findCurrentCursor returns the cursor that follows the last write of each region of keys. For until, see change.ProbeTime.
 // A region that cannot name that write, as with an undecided tail, starts after defaultTime.
-func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Range, defaultTime int64) (current client.ChangeCursor, _ error) {
+func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Range, defaultTime, until int64) (current client.ChangeCursor, _ error) {
 	const unresolvedTime = change.ProbeTime - 1
 	for probe := client.NewChangeCursor(keys, unresolvedTime); len(probe.Positions) > 0; {
 		var err error
-		if probe, err = readNextCursor(ctx, table, probe); err != nil {
+		if probe, err = readNextCursor(ctx, table, probe, until); err != nil {
 			return current, err
 		}
 		positions := probe.Positions
@@ -43,19 +43,17 @@ func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Ran
 	return current, nil
 }
 
-// maxStartDelay is how long after its call a stream may start at the result of findCurrentCursor.
-const maxStartDelay = 50 * time.Millisecond
-
-// rewindCursor moves current back to callTime. It subtracts the elapsed time from a watermark, which
-// needs no wall clock of the gateway. A watermark lags, so the result may precede callTime slightly.
+// rewindCursor moves current back to callTime. It subtracts the elapsed time from the regions' clocks, which
+// needs no wall clock of the gateway. The result may precede callTime by the duration of that round.
 func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time, retention time.Duration) (client.ChangeCursor, error) {
-	next, err := readNextCursor(ctx, table, current)
+	keys := client.Range{Start: current.Positions[0].Keys.Start, End: current.Positions[len(current.Positions)-1].Keys.End}
+	clocks, err := findCurrentCursor(ctx, table, keys, change.ProbeTime, change.ProbeTime)
 	if err != nil {
 		return current, err
 	}
-	var startTime int64
-	for _, position := range next.Positions {
-		startTime = max(startTime, position.Time-time.Since(callTime).Microseconds())
+	startTime := clocks.GetWatermark() - time.Since(callTime).Microseconds()
+	if !slices.ContainsFunc(current.Positions, func(position client.ChangePosition) bool { return position.Time > startTime }) {
+		return current, nil
 	}
 	lowerTimes := func(maxTime int64) {
 		for index := range current.Positions {
@@ -63,9 +61,9 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 		}
 	}
 	lowerTimes(startTime)
-	if _, err = readNextCursor(ctx, table, current); errors.Is(err, client.ErrChangesExpired) {
+	if _, err = readNextCursor(ctx, table, current, 0); errors.Is(err, client.ErrChangesExpired) {
 		lowerTimes(0) // The retention has just begun, and the first batch resolves this time to its start.
-		current, err = readNextCursor(ctx, table, current)
+		current, err = readNextCursor(ctx, table, current, 0)
 		if delay := time.Since(callTime); err == nil && delay >= retention {
 			err = fmt.Errorf("the stream started %v after its call, expected less than the retention of %v: %w", delay, retention, client.ErrChangesExpired)
 		}
@@ -74,8 +72,8 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 }
 
 // readNextCursor returns the cursor after one batch from cursor.
-func readNextCursor(ctx context.Context, table *client.Table, cursor client.ChangeCursor) (client.ChangeCursor, error) {
-	for batch, err := range table.ReadChanges(ctx, cursor, client.ChangeOptions{Follow: true}) {
+func readNextCursor(ctx context.Context, table *client.Table, cursor client.ChangeCursor, until int64) (client.ChangeCursor, error) {
+	for batch, err := range table.ReadChanges(ctx, cursor, client.ChangeOptions{Follow: true, Until: until}) {
 		if err != nil {
 			return cursor, err
 		}

@@ -20,7 +20,7 @@ func TestCurrentCursorIgnoresTheGatewaysClock(t *testing.T) {
 		f.enableChangeStream()
 		ctx := t.Context()
 		require.NoError(t, f.mutateRow(ctx, "k0", putText))
-		cursor, err := findCurrentCursor(ctx, f.native, client.Range{}, time.Now().Add(time.Hour).UnixMicro())
+		cursor, err := findCurrentCursor(ctx, f.native, client.Range{}, time.Now().Add(time.Hour).UnixMicro(), 0)
 		require.NoError(t, err)
 		expected := []string{"k1", "k4", "k7"}
 		for _, key := range expected {

@@ -194,3 +194,16 @@ func TestRowDeletionNamesAFamilyThatPrecedesAFutureStart(t *testing.T) {
 		require.Equal(t, []string{"k1 -a -b -c"}, listTexts(mergeChanges(t, responses)))
 	})
 }
+
+func TestChangeStreamHasAWriteThatBeginsJustAfterItsCall(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.enableChangeStream()
+		time.Sleep(5 * time.Second)
+		f.putValue("k1", "earlier")
+		time.Sleep(30 * time.Millisecond)
+		f.Fabric.SetLinkDelay(adapterHost, f.findOwner("k1"), 5*time.Millisecond, 5*time.Millisecond)
+		time.AfterFunc(2*time.Millisecond, func() { assert.NoError(t, f.setNatively("k1", "later")) })
+		changes := f.readChanges(&changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(time.Second))})
+		require.Equal(t, []string{"k1 a:q=later"}, listTexts(changes))
+	})
+}

@@ -116,8 +116,8 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		return err
 	}
 	if request.StartFrom == nil {
-		cursor, err = findCurrentCursor(ctx, table.Table, cursor.Positions[0].Keys, cursor.GetWatermark())
-		if err == nil && time.Since(callTime) > maxStartDelay {
+		cursor, err = findCurrentCursor(ctx, table.Table, cursor.Positions[0].Keys, cursor.GetWatermark(), 0)
+		if err == nil {
 			cursor, err = rewindCursor(ctx, table.Table, cursor, callTime, info.ChangeRetention)
 		}
 		if err != nil {

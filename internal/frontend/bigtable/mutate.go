@@ -175,10 +175,17 @@ func (s *Server) applyWrites(ctx context.Context, request dataRequest, sources [
 			validWrites[index].Err = result.Err
 		}
 	}
+	if protection == protectedByTokens || protection == protectedByRecords {
+		for index := range writes {
+			if hasToken(sources[index]) {
+				writes[index].Err, err = markTokenRefusal(writes[index].Err), markTokenRefusal(err)
+			}
+		}
+	}
 	return writes, err
 }
 
-func (t openedTable) mutateRows(ctx context.Context, writes []*entryWrite) []client.BatchResult {
+func (t openedTable) sendWrites(ctx context.Context, writes []*entryWrite) []client.BatchResult {
 	if len(writes) == 1 && !writes[0].hasBatchID && !writes[0].IsMatched { // See extension.WithSharedID.
 		result, err := t.Mutate(ctx, writes[0].Mutation)
 		return []client.BatchResult{{Result: result, Err: err}}

@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -240,6 +241,7 @@ func (r *rowReader) sendRow(ctx context.Context, stored client.Row) error {
 			return err
 		}
 	}
+	extension.BindTable(r.table)
 	rowBytes := estimateRowBytes(stored)
 	if err := r.reserveRow(rowBytes); err != nil {
 		return err

@@ -36,6 +36,7 @@ func (r *rowReader) readWideRow(ctx context.Context, keys *client.Range, cause e
 	selection.KeysOnly = true
 	for first, err := range r.table.Scan(ctx, *keys, client.ScanOptions{Selection: &selection, Reverse: r.isReversed, Limit: 1}) {
 		if err == nil {
+			extension.BindTable(r.table)
 			err = r.sendWideRow(ctx, bytes.Clone(first.Key))
 			*keys = r.removeReadKeys(*keys)
 		}

@@ -2,6 +2,7 @@ package bigtable
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -94,7 +95,7 @@ func (s *Server) applyRecordedWrites(ctx context.Context, table openedTable, wri
 			result, results = results[0], results[1:]
 		}
 		_, isIDExpired := clientrpc.ParseRequestIDError(result.Err)
-		write.IsSettled = result.Err == nil || isIDExpired
+		write.IsSettled = result.Err == nil || isIDExpired || write.IsMatched && errors.Is(result.Err, errEarlierTable)
 		if !write.IsMatched {
 			write.Err = result.Err
 		} else if !write.IsSettled {

@@ -86,6 +86,7 @@ type Server struct {
 	stopFollowing      context.CancelFunc
 	delegates          delegatedClients
 	granularities      granularityCache
+	identities         identityCache
 	familyHistories    familyHistories
 	logger             *slog.Logger
 	rpcServer          *grpc.Server

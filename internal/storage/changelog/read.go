@@ -39,7 +39,11 @@ func (v *View) ReadPage(query change.Query, clusterTime int64) (change.Page, err
 		}
 	}
 	if query.From.Time == change.ProbeTime {
-		if !v.HasUndecidedTail {
+		switch {
+		case v.HasUndecidedTail:
+		case query.Until == change.ProbeTime:
+			page.Next = change.Position{Time: v.Clock.GetNextStamp(clusterTime).Time}
+		default:
 			page.Next = change.Position{Time: v.Clock.time + 1}
 		}
 		return page, nil

@@ -40,6 +40,9 @@ type Write struct {
 	matchedID row.RequestID
 }
 
+// GetMatchedIssueTime returns the time of the earlier attempt's id, or zero unless IsMatched is set.
+func (w *Write) GetMatchedIssueTime() int64 { return w.matchedID.GetIssueTime() }
+
 func (w *Write) isUnknown() bool { return errors.Is(w.Err, client.ErrOutcomeUnknown) }
 
 func (w *Write) mayHaveApplied() bool { return w.Err == nil || w.isUnknown() }
