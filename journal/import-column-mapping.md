@@ -2,7 +2,7 @@
 
 **Problem.** In 0.6.0 four functions decided where a column goes: the key's template, the schema by folded name, `--family`, and a test for the stored form. Each had a fallback, and JSON Lines ran them for every line. Three losses and two wrong answers came from their order (L2001 to L2003, W2013, W2016).
 
-**Decision.** `findSchemaColumn` is the only lookup in the schema, for key parts and cells alike. It tries the name, `FAMILY:QUALIFIER`, the qualifier and the name in another case, and refuses two matches under one rule. `selectTemplate` fixes the key's origin at a file's first record. `mapField` gives each field its target, and refuses a target with two fields.
+**Decision.** `findSchemaColumn` is the only lookup in the schema, for key parts and cells alike. It tries the name, `FAMILY:QUALIFIER`, the qualifier, and either in another case, and refuses two matches under one rule. `selectTemplate` fixes the key's origin at a file's first record. `mapField` gives each field its target, and refuses a target with two fields.
 
 | Option | Why not |
 | --- | --- |
@@ -14,3 +14,5 @@
 Only both together suggest a misnamed column, so only that needs `--allow-other-columns`. A name with a family addresses one cell exactly, and never counts as misnamed.
 
 **A wrong guess.** The model first expected an error for a JSON line that has only its key. That line is skipped, as the manual says.
+
+**Real files.** The public readings of London (348,041) and Sceaux (47,955) have the same counts and sums under a schema as with 0.6.0. Of 97 generated spellings of their first lines, 0.6.0 imported three with exit status 0 and a column of NULL. One of those, a qualifier in capitals, is now read, and two are refused. `Global Active Power` for `global_active_power` was read, and is now refused.

@@ -83,6 +83,8 @@ func (a *admin) executeRequest(ctx context.Context, request *pb.AdminRequest) (*
 		err = a.finishImport(ctx, operation.FinishImport)
 	case *pb.AdminRequest_RecordRangeDeletion:
 		err = a.recordRangeDeletion(request.Table, operation.RecordRangeDeletion)
+	case *pb.AdminRequest_RecordImport:
+		err = a.recordImport(ctx, request, operation.RecordImport)
 	case *pb.AdminRequest_AuditDeletions:
 		err = a.auditDeletions(ctx, request, operation.AuditDeletions)
 	default:

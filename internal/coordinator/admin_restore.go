@@ -160,6 +160,7 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		}
 	}
 	definition.Schema, definition.Attributes, definition.Grants = source.Schema, source.Attributes, source.Grants
+	definition.UnfinishedImports = source.UnfinishedImports
 	definition.FormerIds = slices.Concat(source.FormerIds, []uint64{source.Id})
 	editDefinition(definition)
 	rewritesFiles := removesTTL(request) && definition.Schema.HasTTL()

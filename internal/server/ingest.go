@@ -102,7 +102,8 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 	started := &upload{server: s.server, ingestion: ingestion, emptyExpiry: time.After(emptyUploadTimeout)}
 	closeSession := s.uploads.openSession(sessionKey{owned, ingestion.UploadID}, &started.session)
 	reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: ingestion.UploadID, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey}
-	reply.Reason = string(binary.AppendVarint(nil, ingestion.ClockRepairMark))
+	baseline := clientrpc.IngestBaseline{ClockRepairMark: ingestion.ClockRepairMark, MaxStoredTimestamp: ingestion.GetMaxStoredTimestamp(), LastDeletionTimestamp: ingestion.LastDeletionTimestamp}
+	reply.Reason = string(baseline.Append(nil))
 	var remainingDeletion *row.Range
 	if len(begin.request.DeletedRanges) == 1 {
 		remainingDeletion = new(begin.request.DeletedRanges[0].Clone()) // The reply releases the payload.

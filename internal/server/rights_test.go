@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -70,6 +72,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 			func() error { _, err := table.MutateBatch(ctx, []*client.Mutation{newPut("a", "1")}); return err },
 			func() error { return table.DeleteRange(ctx, client.Range{}) },
 			func() error { return table.Ingest(ctx, newRun(newPut("a", "1"))) },
+			func() error { return extension.RecordImport(ctx, table, &pb.RecordImport{TableId: f.tableID}) },
 		}, 3: {
 			func() error { return table.Flush(ctx) },
 			func() error { return table.Grant(ctx, "reports", client.RightRead) },

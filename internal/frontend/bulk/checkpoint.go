@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,15 +15,15 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
-	checkpointVersion = 2
+	checkpointVersion = 3
 	// parserVersion increases with each release that parses some input into other rows.
-	parserVersion = 2
+	parserVersion = 3
 )
 
 // checkpoint records the progress of a bulk import of one input into one table. It has
@@ -31,13 +31,12 @@ const (
 type checkpoint struct {
 	Version int          `json:"version"`
 	Parts   []importPart `json:"parts"`
-	// ParserVersion is the parserVersion of the digest in the file's name, and 0 up to release 0.4.0.
+	// ParserVersion is the parserVersion of the digest in the file's name.
 	ParserVersion int `json:"parser_version"`
-	// TableName and RowDigest identify the import even if the table's id or the lines' positions change.
-	// Release 0.4.0 records neither.
-	TableName string `json:"table_name"`
-	RowDigest uint64 `json:"row_digest"`
+	// RunID is that of the table's pb.UnfinishedImport.
+	RunID uint64 `json:"run_id"`
 
+	isResumed bool
 	// path is empty if the import cannot resume.
 	path string
 	// mutex guards Parts and isDirty. It is acquired after fileMutex.
@@ -55,38 +54,39 @@ type importPart struct {
 	MutationCount int64        `json:"mutation_count"`
 	// Pending is nil, or a further upload that may have been committed.
 	Pending *client.Upload `json:"pending"`
-	// Timestamps are those that the uploads gave to cells without one. Release 0.4.0 records none.
-	Timestamps []int64 `json:"timestamps"`
-	// Uploads divide Committed. Release 0.4.0 records none.
+	// IsPendingResumed is the IsResumed of Pending.
+	IsPendingResumed bool `json:"pending_resumed"`
+	// Uploads divide Committed.
 	Uploads []committedUpload `json:"uploads"`
+	// Baselines contain all rows of the part.
+	Baselines []baseline `json:"baselines"`
 }
 
 // committedUpload is one file, which a snapshot has wholly or not at all.
 type committedUpload struct {
 	Keys client.Range `json:"keys"`
-	// Timestamp is that of the cells without one, or 0 if it is unknown.
+	// Timestamp is that of the cells without one. If IsResumed is set, they may have that of their baseline.
 	Timestamp int64 `json:"timestamp"`
-}
-
-// inferUploads treats the committed keys in a checkpoint of release 0.4.0 as one upload.
-func (p *importPart) inferUploads() {
-	if p.MutationCount > 0 && len(p.Uploads) == 0 {
-		p.Uploads = []committedUpload{{Keys: p.Committed}}
-	}
+	IsResumed bool  `json:"resumed"`
 }
 
 func (p *importPart) commitPending() {
 	keys := p.Pending.Keys.Intersect(p.Remaining)
-	upload := committedUpload{Keys: keys}
-	if len(p.Timestamps) > 0 {
-		upload.Timestamp = p.Timestamps[len(p.Timestamps)-1]
-	}
-	p.Uploads = append(slices.Clip(p.Uploads), upload)
+	p.Uploads = append(slices.Clip(p.Uploads), committedUpload{Keys: keys, Timestamp: p.Pending.Timestamp, IsResumed: p.IsPendingResumed})
 	if p.MutationCount == 0 {
 		p.Committed.Start = keys.Start
 	}
 	p.Committed.End, p.Remaining.Start, p.MutationCount = keys.End, keys.End, p.MutationCount+int64(p.Pending.MutationCount)
 	p.IsComplete, p.Pending = bytes.Equal(keys.End, p.Remaining.End), nil
+}
+
+func formatCheckpointPrefix(clusterID, tableID uint64) string {
+	return fmt.Sprintf("import-%016x-%d-", clusterID, tableID)
+}
+
+// getCheckpointPath returns the path of the checkpoint of the staged rows, which need not exist.
+func (s *stager) getCheckpointPath(clusterID uint64) string {
+	return filepath.Join(s.options.CheckpointDirectory, fmt.Sprintf("%s%016x.json", formatCheckpointPrefix(clusterID, s.info.ID), s.rowDigest))
 }
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same rows, or a new one.
@@ -95,30 +95,30 @@ func (s *stager) openCheckpoint(ctx context.Context, table *client.Table) (*chec
 	if err != nil {
 		return nil, err
 	}
-	opened := &checkpoint{TableName: s.info.Name, RowDigest: s.rowDigest}
-	if opened.path, err = s.findCheckpointPath(ctx, table, clusterID); err != nil {
-		return nil, err
+	opened := &checkpoint{path: s.getCheckpointPath(clusterID)}
+	if !s.options.ShouldStartOver {
+		if err := s.resumeCheckpoint(ctx, table, opened, clusterID); err != nil {
+			return nil, resumeError{err}
+		} else if opened.isResumed {
+			return opened, opened.writeFile()
+		}
 	}
-	if _, err := os.Stat(opened.path); err == nil {
-		err := opened.loadParts(ctx, table)
-		if err == nil {
-			err = s.checkRemainingRows(ctx, opened)
-		}
-		if err == nil && !s.options.ShouldKeepDeletions {
-			err = s.checkCommittedRows(ctx, table, opened.Parts)
-		}
-		if err != nil {
-			return nil, resumeError{err, opened.path}
-		}
-		return opened, opened.writeFile()
-	}
-	opened.Version, opened.Parts, opened.isDirty = checkpointVersion, nil, true
+	opened.RunID, opened.isDirty = rand.Uint64()|1, true
 	parts, err := s.listUploadParts(ctx, table)
 	if err != nil {
 		return nil, err
 	}
-	for _, keys := range parts {
-		opened.Parts = append(opened.Parts, importPart{Remaining: keys})
+	opened.Parts = make([]importPart, len(parts))
+	err = syncutil.RunEach(ctx, slices.All(parts), maxWorkerCount, func(ctx context.Context, index int, keys client.Range) error {
+		baselines, err := s.readBaselines(ctx, table, keys)
+		for index := range baselines {
+			err = cmp.Or(err, baselines[index].narrowStoredTimestamp(ctx, table))
+		}
+		opened.Parts[index] = importPart{Remaining: keys, Baselines: baselines}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	if err := cmp.Or(os.MkdirAll(s.options.CheckpointDirectory, 0o700), opened.writeFile()); err != nil {
 		s.options.ReportWarning(fmt.Sprintf("the import cannot resume after an interruption: %v; --checkpoint-dir selects another directory", err))
@@ -127,34 +127,17 @@ func (s *stager) openCheckpoint(ctx context.Context, table *client.Table) (*chec
 	return opened, nil
 }
 
-// removeCheckpoint removes the checkpoint that a bulk import of the staged rows would resume.
-func (s *stager) removeCheckpoint(ctx context.Context, table *client.Table) error {
-	if entries, _ := os.ReadDir(s.options.CheckpointDirectory); len(entries) == 0 {
-		return nil
-	}
-	clusterID, err := extension.GetClusterID(table, ctx)
-	if err != nil {
-		return err
-	}
-	path, err := s.findCheckpointPath(ctx, table, clusterID)
-	if errors.As(err, new(resumeError)) {
-		return nil // A bulk import would be refused too.
-	}
-	return cmp.Or(err, os.RemoveAll(path))
-}
-
 // loadParts reads the file, and resolves its pending uploads.
 func (c *checkpoint) loadParts(ctx context.Context, table *client.Table) error {
 	content, err := os.ReadFile(c.path)
 	if err := cmp.Or(err, json.Unmarshal(content, c)); err != nil {
-		return err
+		return fmt.Errorf("read the checkpoint %s: %w", c.path, err)
 	}
 	if c.Version != checkpointVersion || len(c.Parts) == 0 {
-		return fmt.Errorf("the checkpoint has version=%d and %d parts, expected version %d and at least one", c.Version, len(c.Parts), checkpointVersion)
+		return fmt.Errorf("the checkpoint %s has version=%d and %d parts, expected version %d and at least one", c.path, c.Version, len(c.Parts), checkpointVersion)
 	}
 	for index := range c.Parts {
 		part := &c.Parts[index]
-		part.inferUploads()
 		if part.Pending == nil {
 			continue
 		}
@@ -166,19 +149,6 @@ func (c *checkpoint) loadParts(ctx context.Context, table *client.Table) error {
 		part.Pending, c.isDirty = nil, true
 	}
 	return nil
-}
-
-// getResumeTimestamp returns the newest timestamp of the interrupted run, or row.ServerTimestamp.
-// Cells written with it stay older than the writes since the interruption.
-func (c *checkpoint) getResumeTimestamp() int64 {
-	var timestamps []int64
-	for _, part := range c.Parts {
-		timestamps = append(timestamps, part.Timestamps...)
-	}
-	if len(timestamps) == 0 {
-		return row.ServerTimestamp
-	}
-	return slices.Max(timestamps)
 }
 
 // savePart returns when part is durable. Concurrent calls share a write.
@@ -194,7 +164,7 @@ func (c *checkpoint) writeFile() error {
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
 	c.mutex.Lock()
-	snapshot := &checkpoint{Version: c.Version, ParserVersion: parserVersion, TableName: c.TableName, RowDigest: c.RowDigest, Parts: slices.Clone(c.Parts)}
+	snapshot := &checkpoint{Version: checkpointVersion, ParserVersion: parserVersion, RunID: c.RunID, Parts: slices.Clone(c.Parts)}
 	isDirty := c.isDirty
 	c.isDirty = false
 	c.mutex.Unlock()

@@ -112,7 +112,7 @@ func (m *recordMapper) selectTemplate(recordNames, names []string) (keyTemplate,
 }
 
 // findSchemaColumn returns the index of the schema's column that an input's name stands for, or -1. The first rule
-// that matches decides: the column's name, FAMILY:QUALIFIER, the qualifier, or the name in another case.
+// that matches decides: the column's name, FAMILY:QUALIFIER, the qualifier, or the name or qualifier in another case.
 // With --family, only FAMILY:QUALIFIER matches a cell of another family.
 func (m *recordMapper) findSchemaColumn(name string) (int, error) {
 	if m.schema == nil {

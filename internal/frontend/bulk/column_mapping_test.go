@@ -29,7 +29,9 @@ func (m *mappingModel) listMatches(name string) []modelColumn {
 		func(column modelColumn) bool { return column.name == name },
 		func(column modelColumn) bool { return column.family+":"+column.qualifier == name },
 		func(column modelColumn) bool { return column.qualifier == name },
-		func(column modelColumn) bool { return strings.EqualFold(column.name, name) },
+		func(column modelColumn) bool {
+			return strings.EqualFold(column.name, name) || strings.EqualFold(column.qualifier, name)
+		},
 	} {
 		matches := slices.DeleteFunc(slices.Clone(m.columns), func(column modelColumn) bool {
 			return !isMatch(column) || (ruleIndex != 1 && m.family != "" && column.family != "" && column.family != m.family)

@@ -86,11 +86,11 @@ type ImportOptions struct {
 	CheckpointDirectory string
 	// ShouldKeepDeletions resumes a bulk import even if the rows of its interrupted run are gone.
 	ShouldKeepDeletions bool
+	// ShouldOverwriteRemaining resumes it even if its remaining rows may have later changes. ShouldStartOver never resumes.
+	ShouldOverwriteRemaining, ShouldStartOver bool
 	// ServerNames take the regions that a bulk import creates, in turn. Without any, the
 	// coordinator chooses among the servers that hold the files of the split region.
 	ServerNames []string
-	// ListTables, if set, shows that a checkpoint of release 0.4.0 belongs to another table.
-	ListTables func(context.Context) ([]client.TableInfo, error)
 	// IsDryRun checks the input and writes nothing.
 	IsDryRun      bool
 	ReportWarning func(message string)
@@ -179,8 +179,8 @@ func Import(ctx context.Context, table *client.Table, sources []Source, options 
 		return ImportResult{}, fmt.Errorf("%w; the import is incomplete, run it again", err)
 	}
 	if !options.IsBulk {
-		if err := staged.removeCheckpoint(ctx, table); err != nil {
-			options.ReportWarning(fmt.Sprintf("the checkpoint of an interrupted --bulk run may remain in %s: %v", options.CheckpointDirectory, err))
+		if err := staged.finishImport(ctx, table, staged.findUnfinishedImport().GetRunId()); err != nil {
+			options.ReportWarning(fmt.Sprintf("an interrupted --bulk run of these rows may still count as unfinished: %v", err))
 		}
 	}
 	return staged.result, nil

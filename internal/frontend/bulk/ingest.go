@@ -7,7 +7,6 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +28,9 @@ var errStopped = errors.New("the consumer has stopped the iteration")
 // ingestRows writes the staged rows as files, one sorted run per key range.
 func (s *stager) ingestRows(ctx context.Context, table *client.Table, progress *Progress) error {
 	saved, err := s.openCheckpoint(ctx, table)
+	if err == nil {
+		err = s.recordImport(ctx, table, saved)
+	}
 	if err != nil {
 		return err
 	}
@@ -36,20 +38,19 @@ func (s *stager) ingestRows(ctx context.Context, table *client.Table, progress *
 		s.result.ResumedRowCount += part.MutationCount
 	}
 	progress.RowCount.Store(s.result.ResumedRowCount)
-	s.resumeTimestamp = saved.getResumeTimestamp()
 	if err := s.splitRegions(ctx, table); err != nil && ctx.Err() == nil {
 		s.options.ReportWarning("the import continues with the table's current regions: " + err.Error())
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(s.getIngestWorkerCount())
 	// Adjacent parts share a server, so the order is random.
 	for _, index := range rand.Perm(len(saved.Parts)) {
-		group.Go(func() error { return s.ingestPart(ctx, table, saved, index, progress) })
+		group.Go(func() error { return s.ingestPart(groupContext, table, saved, index, progress) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return os.RemoveAll(saved.path)
+	return s.finishImport(ctx, table, saved.RunID)
 }
 
 // listUploadParts cuts s.parts at the starts of regions, so that a small input occupies every worker too.
@@ -100,19 +101,16 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 	if part.IsComplete || ctx.Err() != nil {
 		return ctx.Err()
 	}
+	var baselines []baseline
+	if saved.isResumed {
+		baselines = part.Baselines
+	}
 	return extension.WithUnboundedUploadWait(table).Ingest(ctx, client.SortedRun{
 		Rows: func(startKey []byte) iter.Seq2[*client.Mutation, error] {
-			return s.iterateMutations(ctx, part.Remaining.Intersect(client.Range{Start: startKey}))
+			return s.iterateMutations(ctx, part.Remaining.Intersect(client.Range{Start: startKey}), baselines)
 		},
 		BeforeCommit: func(pending client.Upload) error {
-			timestamp := s.resumeTimestamp
-			if timestamp == row.ServerTimestamp {
-				timestamp = pending.Timestamp
-			}
-			if len(s.info.Attributes[row.MillisecondsAttribute]) > 0 {
-				timestamp -= timestamp % 1000
-			}
-			part.Pending, part.Timestamps = &pending, slices.Compact(append(slices.Clip(part.Timestamps), timestamp))
+			part.Pending, part.IsPendingResumed = &pending, saved.isResumed
 			return saved.savePart(index, part)
 		},
 		OnCommit: func(_ []byte, mutationCount int) {
@@ -123,12 +121,16 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 	})
 }
 
-// iterateMutations yields the rows of keys as client.SortedRun requires.
-func (s *stager) iterateMutations(ctx context.Context, keys client.Range) iter.Seq2[*client.Mutation, error] {
+// iterateMutations yields the rows of keys as client.SortedRun requires. baselines is nil unless the import is resumed.
+func (s *stager) iterateMutations(ctx context.Context, keys client.Range, baselines []baseline) iter.Seq2[*client.Mutation, error] {
 	return func(yield func(*client.Mutation, error) bool) {
 		mutation := client.NewMutation(nil)
 		err := s.visitMergedRows(ctx, keys, func(merged client.Row) error {
-			replaceServerTimestamps(merged.Cells, s.resumeTimestamp)
+			if baselines != nil {
+				if begun := findBaseline(baselines, merged.Key); !begun.needsServerTimestamp {
+					replaceServerTimestamps(merged.Cells, begun.Timestamp)
+				}
+			}
 			for cells := range spool.SplitCells(sortCells(merged.Cells)) {
 				setCells(mutation.Reset(merged.Key), cells)
 				if !yield(mutation, nil) {

@@ -147,7 +147,8 @@ func TestInterruptedBulkImportResumes(t *testing.T) {
 		interruptImport(f, table, options)
 		committed := f.listRows(table, &client.Selection{KeysOnly: true})
 		require.NoError(f, table.DeleteRange(f.Context(), client.Range{Start: committed[1].Key}))
-		options.ShouldKeepDeletions = true // The deletion may cover a whole upload, as a rollback does.
+		// The deletion may cover a whole upload, as a rollback does, and covers remaining rows.
+		options.ShouldKeepDeletions, options.ShouldOverwriteRemaining = true, true
 		result, err := importText(f.Context(), table, options, input)
 		require.NoError(f, err)
 		require.EqualValues(f, len(committed), result.ResumedRowCount)
@@ -159,7 +160,7 @@ func TestInterruptedBulkImportResumes(t *testing.T) {
 		_, err := importText(f.Context(), table, options, input)
 		require.ErrorContains(f, err, "--keep-deletions")
 		require.Empty(f, f.listRows(table, nil))
-		require.NoError(f, os.RemoveAll(options.CheckpointDirectory))
+		options.ShouldStartOver = true
 		_, err = importText(f.Context(), table, options, input)
 		require.NoError(f, err)
 		requireWholeInput(f, table, options)
@@ -173,7 +174,7 @@ func TestResumedBulkImportKeepsLaterWrites(t *testing.T) {
 		f, unrecordedCount := fixture{T: t, client: cluster.OpenClient()}, 0
 		cluster.Fabric.SetDelay(time.Millisecond, time.Millisecond)
 		for delay := time.Duration(0); ; delay += time.Millisecond {
-			const input = "key,v:x\na,1\nb,1\nc,1\nz,1\n"
+			const input = "key,v:x,m:x\na,1,\nb,1,\nc,1,\nz,1,1\n"
 			table := f.createTable(fmt.Sprint("delay", delay.Milliseconds()), "m")
 			options := ImportOptions{IsBulk: true, CheckpointDirectory: t.TempDir(), ReportWarning: func(message string) { t.Error(message) }}
 			ctx, cancel := context.WithCancel(t.Context())
@@ -187,11 +188,16 @@ func TestResumedBulkImportKeepsLaterWrites(t *testing.T) {
 				break
 			}
 			time.Sleep(time.Second)
-			expectedRows := []string{"a v:x=1", "b v:x=1", "c v:x=1", "z v:x=1"}
+			expectedRows := []string{"a v:x=1", "b v:x=1", "c v:x=1", "z m:x=1 v:x=1"}
 			if rowCount := len(f.listRows(table, nil)); rowCount > 0 {
 				unrecordedCount += rowCount - int(progress.RowCount.Load())
 				require.NoError(t, table.DeleteRange(t.Context(), client.Range{End: []byte("c")}))
 				expectedRows = expectedRows[2:]
+			}
+			if paths, _ := os.ReadDir(options.CheckpointDirectory); len(paths) > 0 {
+				_, err := table.Mutate(t.Context(), client.NewMutation([]byte("z")).Set("m", "x", []byte("later")))
+				require.NoError(t, err)
+				expectedRows[len(expectedRows)-1] = "z m:x=later v:x=1"
 			}
 			_, err := importText(t.Context(), table, options, input)
 			require.NoError(t, err)

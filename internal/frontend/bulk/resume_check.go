@@ -2,11 +2,13 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,111 +17,154 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// resumeError refuses an import before its first write, because of the checkpoint at path.
-type resumeError struct {
-	cause error
-	path  string
-}
+// resumeError refuses an import before its first write.
+type resumeError struct{ cause error }
 
 func (e resumeError) Error() string {
-	return fmt.Sprintf("cannot resume: %v; removing %s writes all rows again, also over later writes", e.cause, e.path)
+	return fmt.Sprintf("cannot resume: %v; --start-over writes all rows again, also over later writes and deletions", e.cause)
 }
 
 func (e resumeError) Unwrap() error { return e.cause }
 
-// findCheckpointPath returns the path of the checkpoint of the staged rows, which need not exist. It refuses
-// a new import beside an interrupted one that may be the same, but cannot be resumed.
-func (s *stager) findCheckpointPath(ctx context.Context, table *client.Table, clusterID uint64) (string, error) {
-	clusterPrefix := fmt.Sprintf("import-%016x-", clusterID)
-	formatTablePrefix := func(info client.TableInfo) string { return fmt.Sprintf("%s%d-", clusterPrefix, info.ID) }
-	tablePrefix := formatTablePrefix(s.info)
-	defaultPath := filepath.Join(s.options.CheckpointDirectory, fmt.Sprintf("%s%016x.json", tablePrefix, s.digest))
-	if _, err := os.Stat(defaultPath); err == nil {
-		return defaultPath, nil
+// resumeCheckpoint loads the file of saved and sets isResumed, if the staged rows are those of an interrupted
+// import. It refuses unless the result will be that of an uninterrupted import, followed by the later changes.
+func (s *stager) resumeCheckpoint(ctx context.Context, table *client.Table, saved *checkpoint, clusterID uint64) error {
+	if _, err := os.Stat(saved.path); err != nil {
+		return cmp.Or(s.checkOtherReleases(clusterID), s.checkIsLatestRun(saved))
 	}
+	if err := saved.loadParts(ctx, table); err != nil {
+		return err
+	}
+	if err := s.checkIsLatestRun(saved); err != nil {
+		return err
+	}
+	saved.isResumed = true
+	if !s.options.ShouldKeepDeletions {
+		if err := s.checkCommittedRows(ctx, table, saved.Parts); err != nil {
+			return err
+		}
+	}
+	return syncutil.RunEach(ctx, slices.All(saved.Parts), s.getIngestWorkerCount(), func(ctx context.Context, _ int, part importPart) error {
+		return s.checkRemainingRows(ctx, table, part)
+	})
+}
+
+// checkOtherReleases refuses a new import beside an interrupted one of another release, which may have the same input.
+func (s *stager) checkOtherReleases(clusterID uint64) error {
+	tableIDs := append([]uint64{s.info.ID}, extension.GetStoredTable(s.info).GetFormerIds()...)
 	entries, _ := os.ReadDir(s.options.CheckpointDirectory) // openCheckpoint reports an unusable directory.
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), clusterPrefix) {
+		if !slices.ContainsFunc(tableIDs, func(id uint64) bool { return strings.HasPrefix(entry.Name(), formatCheckpointPrefix(clusterID, id)) }) {
 			continue
 		}
 		var other checkpoint
 		path := filepath.Join(s.options.CheckpointDirectory, entry.Name())
-		content, err := os.ReadFile(path)
-		if err != nil || json.Unmarshal(content, &other) != nil ||
-			!slices.ContainsFunc(other.Parts, func(part importPart) bool { return part.MutationCount > 0 || part.Pending != nil }) {
-			continue
-		}
-		switch hasTableID := strings.HasPrefix(entry.Name(), tablePrefix); {
-		case hasTableID && other.RowDigest == s.rowDigest:
-			return path, nil
-		case hasTableID && other.ParserVersion != parserVersion:
-			err = errors.New("another release began an import into this table, and may have parsed this input differently; " +
-				"finish it with that release, or pass another --checkpoint-dir for another input")
-		case other.TableName == s.info.Name && other.RowDigest == s.rowDigest:
-			if err = s.checkTableIsNew(ctx, table, other.Parts); err == nil {
-				_ = os.Remove(path) // Otherwise the next run would attribute this one's cells to it, and name it in its error.
-			}
-		case other.TableName == "": // Release 0.4.0 identifies the table only by its id, which an undrop changes.
-			var tables []client.TableInfo
-			if s.options.ListTables != nil {
-				tables, err = s.options.ListTables(ctx)
-			}
-			if err == nil && !slices.ContainsFunc(tables, func(info client.TableInfo) bool { return strings.HasPrefix(entry.Name(), formatTablePrefix(info)) }) {
-				err = s.checkTableIsNew(ctx, table, other.Parts)
-			}
-		}
-		if err != nil {
-			return "", resumeError{err, path}
+		if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &other) == nil && other.ParserVersion != parserVersion {
+			return fmt.Errorf("another release began an import into this table, which may have this input; finish it with that release, or remove %s if it is abandoned", path)
 		}
 	}
-	return defaultPath, nil
+	return nil
 }
 
-// checkTableIsNew refuses a table with cells that parts wrote under another table id, whose pending uploads it cannot resolve.
-func (s *stager) checkTableIsNew(ctx context.Context, table *client.Table, parts []importPart) error {
-	for _, part := range parts {
-		if part.inferUploads(); part.Pending != nil {
-			part.commitPending()
-		}
-		for _, upload := range part.Uploads {
-			if state, err := s.readUploadState(ctx, table, upload); err != nil {
-				return err
-			} else if state.hasStoredCell {
-				return fmt.Errorf("table %q has cells of an interrupted run of this import, but was undropped or restored since", s.info.Name)
+const overwriteAdvice = "--overwrite-remaining writes the remaining rows regardless"
+
+// checkRemainingRows refuses to write the remaining rows of part if that may undo a later change, or have no effect.
+// If the options permit it, it sets needsServerTimestamp instead where the baseline's timestamp would have none.
+func (s *stager) checkRemainingRows(ctx context.Context, table *client.Table, part importPart) error {
+	if part.IsComplete {
+		return nil
+	}
+	regions, err := s.readBaselines(ctx, table, part.Remaining)
+	if err != nil {
+		return err
+	}
+	for _, current := range regions {
+		for index := range part.Baselines {
+			begun := &part.Baselines[index]
+			keys := begun.Keys.Intersect(current.Keys)
+			if keys.IsEmpty() {
+				continue
+			}
+			var cause error
+			if current.LastDeletionTimestamp > begun.Timestamp {
+				cause = fmt.Errorf("since the interrupted run began, the region of the remaining row %.64q may have had a deletion or a restore, which the import would undo", keys.Start)
+			}
+			if current.ClockRepairMark > begun.ClockRepairMark && current.ClockRepairMark >= begun.Timestamp {
+				cause, begun.needsServerTimestamp = fmt.Errorf("the clock of the region of the remaining row %.64q was set back, so later writes may be older than the import", keys.Start), true
+			}
+			if cause == nil || s.options.ShouldOverwriteRemaining {
+				if cause, err = s.compareRemainingCells(ctx, table, keys, begun); err != nil {
+					return err
+				}
+			}
+			if cause != nil && !s.options.ShouldOverwriteRemaining {
+				return fmt.Errorf("%w; %s", cause, overwriteAdvice)
 			}
 		}
 	}
 	return nil
 }
 
-// checkRemainingRows refuses to write cells that the timestamp of the interrupted run would expire at once.
-func (s *stager) checkRemainingRows(ctx context.Context, saved *checkpoint) error {
-	timestamp, isExpired := saved.getResumeTimestamp(), map[string]bool{}
+// compareRemainingCells returns a cause if a staged cell of keys has expired at begun's timestamp, or
+// if a stored version in its way may be from before the import as well as from after it.
+func (s *stager) compareRemainingCells(ctx context.Context, table *client.Table, keys client.Range, begun *baseline) (cause, _ error) {
+	isExpired := map[string]bool{}
 	for _, family := range s.info.Families {
-		if family.MinVersions == 0 && isOlderThanTTL(timestamp, family.TTL, time.Now()) {
+		if family.MinVersions == 0 && isOlderThanTTL(begun.Timestamp, family.TTL, time.Now()) {
 			isExpired[family.Name] = true
 		}
 	}
-	for _, part := range saved.Parts {
-		if part.IsComplete || len(isExpired) == 0 {
-			continue
+	minTimestamp, maxTimestamp := int64(math.MaxInt64), int64(-1)
+	err := s.visitMergedRows(ctx, keys, func(staged client.Row) error {
+		for _, cell := range staged.Cells {
+			if cell.Timestamp == row.ServerTimestamp && isExpired[string(cell.Family)] {
+				begun.needsServerTimestamp = true
+				cause = fmt.Errorf("the remaining cells would get the timestamp of the interrupted run, which is older than the TTL of family %q", cell.Family)
+			}
+			if first, last := begun.getUndecidedTimestamps(cell); first <= last {
+				minTimestamp, maxTimestamp = min(minTimestamp, first), max(maxTimestamp, last)
+			}
 		}
-		err := s.visitMergedRows(ctx, part.Remaining, func(staged client.Row) error {
-			for _, cell := range staged.Cells {
-				if cell.Timestamp == row.ServerTimestamp && isExpired[string(cell.Family)] {
-					return fmt.Errorf("the remaining cells would get the timestamp of the interrupted run, which is older than the TTL of family %q", cell.Family)
+		return nil
+	})
+	if err != nil || minTimestamp > maxTimestamp {
+		return cause, err
+	}
+	selection := client.Selection{TimeRange: client.TimeRange{Start: minTimestamp, End: min(maxTimestamp, math.MaxInt64-1) + 1}}
+	cursor := openTableCursor(ctx, tableScanner{table: table, selection: selection}, keys)
+	defer cursor.stopScan()
+	err = s.visitMergedRows(ctx, keys, func(staged client.Row) error {
+		stored, err := cursor.readColumns(staged)
+		for _, cell := range staged.Cells {
+			first, last := begun.getUndecidedTimestamps(cell)
+			for _, version := range listVersions(stored, cell) {
+				if version.Timestamp < first || version.Timestamp > last || (version.Timestamp == cell.Timestamp && bytes.Equal(version.Value, cell.Value)) {
+					continue
+				}
+				begun.needsServerTimestamp = begun.needsServerTimestamp || cell.Timestamp == row.ServerTimestamp
+				if cause == nil {
+					cause = fmt.Errorf("column %.64q of the remaining row %.64q has a version of %s, which may have been written before the import or after it",
+						appendColumnName(nil, &cell), staged.Key, time.UnixMicro(version.Timestamp).UTC().Format(time.RFC3339Nano))
 				}
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
+		return err
+	})
+	return cause, err
+}
+
+// getUndecidedTimestamps returns the inclusive bounds of the stored versions that an uninterrupted import
+// would have replaced by staged, and that may also be later writes.
+func (b *baseline) getUndecidedTimestamps(staged client.Cell) (first, last int64) {
+	if staged.Timestamp == row.ServerTimestamp {
+		return b.Timestamp + 1, b.MaxStoredTimestamp
 	}
-	return nil
+	return staged.Timestamp, staged.Timestamp
 }
 
 // checkCommittedRows reads back the committed rows. Missing cells count as later deletions only if another
@@ -127,26 +172,19 @@ func (s *stager) checkRemainingRows(ctx context.Context, saved *checkpoint) erro
 func (s *stager) checkCommittedRows(ctx context.Context, table *client.Table, parts []importPart) error {
 	for _, part := range parts {
 		for _, upload := range part.Uploads {
-			if state, err := s.readUploadState(ctx, table, upload); err != nil {
+			if missingKey, err := s.findRolledBackRow(ctx, table, upload, part.Baselines); err != nil {
 				return err
-			} else if state.missingKey != nil && !state.hasUploadTimestamp {
+			} else if missingKey != nil {
 				return fmt.Errorf("cells that the interrupted run wrote have other values or are gone, as in row %.64q, through a later write, "+
-					"a deletion or a restore; --keep-deletions keeps them as they are, and writes only the remaining rows", state.missingKey)
+					"a deletion or a restore; --keep-deletions keeps them as they are, and writes only the remaining rows", missingKey)
 			}
 		}
 	}
 	return nil
 }
 
-// uploadState describes what a table has of the cells of an upload.
-type uploadState struct {
-	hasStoredCell, hasUploadTimestamp bool
-	// missingKey is nil, or the first row that lacks a cell.
-	missingKey []byte
-}
-
-// readUploadState compares the rows of upload with table, up to the first cell that has the upload's timestamp.
-func (s *stager) readUploadState(ctx context.Context, table *client.Table, upload committedUpload) (state uploadState, _ error) {
+// findRolledBackRow returns the first row of upload that lacks a cell, or nil if none does or a cell has the upload's timestamp.
+func (s *stager) findRolledBackRow(ctx context.Context, table *client.Table, upload committedUpload, baselines []baseline) (missingKey []byte, _ error) {
 	cursor := openTableCursor(ctx, tableScanner{table: table}, upload.Keys)
 	defer cursor.stopScan()
 	err := s.visitMergedRows(ctx, upload.Keys, func(staged client.Row) error {
@@ -154,30 +192,28 @@ func (s *stager) readUploadState(ctx context.Context, table *client.Table, uploa
 		if err != nil {
 			return err
 		}
+		timestamps := []int64{upload.Timestamp}
+		if upload.IsResumed {
+			timestamps = append(timestamps, findBaseline(baselines, staged.Key).Timestamp)
+		}
 		for _, cell := range staged.Cells {
-			usesUploadTimestamp := cell.Timestamp == row.ServerTimestamp && upload.Timestamp != 0
-			if usesUploadTimestamp {
-				cell.Timestamp = upload.Timestamp
-			}
-			if _, isStored := slices.BinarySearchFunc(stored, cell, compareCells); isStored {
-				if state.hasStoredCell, state.hasUploadTimestamp = true, usesUploadTimestamp; usesUploadTimestamp {
-					return errStopped
-				}
-			}
 			versions := listVersions(stored, cell)
-			if cell.Timestamp == row.ServerTimestamp && slices.ContainsFunc(versions, func(version client.Cell) bool { return bytes.Equal(version.Value, cell.Value) }) {
-				state.hasStoredCell = true // The upload's timestamp is unknown.
+			if cell.Timestamp == row.ServerTimestamp && slices.ContainsFunc(versions, func(version client.Cell) bool { return slices.Contains(timestamps, version.Timestamp) }) {
+				return errStopped
 			}
-			if state.missingKey == nil && s.isCellMissing(cell, versions) {
-				state.missingKey = bytes.Clone(staged.Key)
+			if cell.Timestamp == row.ServerTimestamp {
+				cell.Timestamp = timestamps[len(timestamps)-1]
+			}
+			if missingKey == nil && s.isCellMissing(cell, versions) {
+				missingKey = bytes.Clone(staged.Key)
 			}
 		}
 		return nil
 	})
 	if errors.Is(err, errStopped) {
-		return state, nil
+		return nil, nil
 	}
-	return state, err
+	return missingKey, err
 }
 
 // tableCursor reads the rows of one scan on demand.
@@ -232,9 +268,6 @@ func listVersions(cells []client.Cell, target client.Cell) []client.Cell {
 
 // isCellMissing reports whether staged is neither among the stored versions of its column, nor superseded or expired.
 func (s *stager) isCellMissing(staged client.Cell, versions []client.Cell) bool {
-	if staged.Timestamp == row.ServerTimestamp {
-		return len(versions) == 0 || !bytes.Equal(versions[0].Value, staged.Value)
-	}
 	newerCount, isFound := slices.BinarySearchFunc(versions, staged, compareCells)
 	if isFound {
 		return !bytes.Equal(versions[newerCount].Value, staged.Value)

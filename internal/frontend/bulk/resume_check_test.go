@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -47,6 +46,9 @@ func TestResumeAfterRollbackIsRefused(t *testing.T) {
 			require.Equal(f, []string{"a m:x=old", "b m:x=later"}, f.formatRows(table))
 			options.ShouldKeepDeletions = true
 			_, err = importText(f.Context(), table, options, resumedInput)
+			require.ErrorContains(f, err, "may have had a deletion or a restore")
+			options.ShouldOverwriteRemaining = true
+			_, err = importText(f.Context(), table, options, resumedInput)
 			require.NoError(f, err)
 			require.Equal(f, []string{"a m:x=old", "b m:x=later", "z m:x=new"}, f.formatRows(table))
 		})
@@ -73,13 +75,20 @@ func TestCheckpointOfOtherParserVersionIsRefused(t *testing.T) {
 		require.NoError(f, err)
 		paths, err := filepath.Glob(filepath.Join(options.CheckpointDirectory, "*.json"))
 		require.NoError(f, err)
-		content, err := os.ReadFile(paths[0])
+		require.NoError(f, os.Remove(paths[0]))
+		// Release 0.6.0 has written this checkpoint, under a name with another digest.
+		oldPath := paths[0][:strings.LastIndex(paths[0], "-")] + "-0123456789abcdef.json"
+		require.NoError(f, os.WriteFile(oldPath, []byte(`{"version":2,"parts":[{"complete":false,"mutation_count":2,"pending":null,"timestamps":[946684800000000]}],`+
+			`"parser_version":2,"table_name":"resumed","row_digest":1}`), 0o600))
+		for _, input := range []string{resumedInput, resumedInput + "y,new\n"} {
+			_, err = importText(f.Context(), table, options, input)
+			require.ErrorContains(f, err, "another release began an import")
+			require.NoError(f, table.Drop(f.Context()))
+			require.NoError(f, table.Undrop(f.Context()))
+		}
+		_, err = importText(f.Context(), f.createTable("other"), options, resumedInput)
 		require.NoError(f, err)
-		require.NoError(f, os.WriteFile(paths[0], []byte(strings.Replace(string(content), "parser_version", "unknown", 1)), 0o600))
-		_, err = importText(f.Context(), table, options, resumedInput+"y,new\n")
-		require.ErrorContains(f, err, "another release began an import")
-		_, err = importText(f.Context(), table, options, resumedInput)
-		require.NoError(f, err)
+		require.Equal(f, []string{"a m:x=new", "b m:x=new", "c m:x=other"}, f.formatRows(table))
 	})
 }
 
@@ -95,7 +104,11 @@ func runAfterUploads(t *testing.T, spec client.TableSpec, timestamp, oldInput, i
 		require.NoError(t, f.client.CreateTable(t.Context(), spec))
 		table := f.client.Table(spec.Name)
 		options := ImportOptions{IsBulk: true, Timestamp: timestamp, CheckpointDirectory: t.TempDir(), ReportWarning: func(message string) { t.Log(message) }}
-		_, err := importText(t.Context(), table, options, oldInput)
+		oldOptions := options
+		if strings.Contains(oldInput, `"time"`) {
+			oldOptions.Timestamp, oldOptions.TimestampColumn = "", "time"
+		}
+		_, err := importText(t.Context(), table, oldOptions, oldInput)
 		require.NoError(t, err)
 		require.NoError(t, table.CreateSnapshot(t.Context(), "before"))
 		interrupted := options
@@ -201,50 +214,6 @@ func TestImportWithoutBulkRemovesCheckpointOfSameRows(t *testing.T) {
 			_, err = importText(f.Context(), table, options, resumedInput)
 			require.NoError(f, err)
 			require.Equal(f, expected, f.formatRows(table)[0])
-		})
-	}
-}
-
-// downgradeCheckpoint removes the fields that release 0.4.0 does not record.
-func (f fixture) downgradeCheckpoint(options ImportOptions) {
-	paths, err := filepath.Glob(filepath.Join(options.CheckpointDirectory, "*.json"))
-	require.NoError(f, err)
-	content, err := os.ReadFile(paths[0])
-	require.NoError(f, err)
-	newFields := regexp.MustCompile("parser_version|table_name|row_digest|timestamps|uploads")
-	require.NoError(f, os.WriteFile(paths[0], newFields.ReplaceAll(content, []byte("unknown")), 0o600))
-}
-
-func TestCheckpointWithoutTimestampsNamesOverwrittenCells(t *testing.T) {
-	runAfterPartialImport(t, "", func(f fixture, table *client.Table, options ImportOptions) {
-		f.downgradeCheckpoint(options)
-		_, err := table.Mutate(f.Context(), client.NewMutation([]byte("a")).Set("m", "x", []byte("later")))
-		require.NoError(f, err)
-		_, err = importText(f.Context(), table, options, resumedInput)
-		require.ErrorContains(f, err, `have other values or are gone, as in row "a", through a later write`)
-		options.ShouldKeepDeletions = true
-		_, err = importText(f.Context(), table, options, resumedInput)
-		require.NoError(f, err)
-		require.Equal(f, []string{"a m:x=later", "b m:x=new", "z m:x=new"}, f.formatRows(table))
-	})
-}
-
-func TestCheckpointWithoutTableNameIsRefusedAfterUndrop(t *testing.T) {
-	for _, timestamp := range []string{"", "1999-01-01T00:00:00Z"} {
-		runAfterPartialImport(t, timestamp, func(f fixture, table *client.Table, options ImportOptions) {
-			f.downgradeCheckpoint(options)
-			other := f.createTable("other")
-			options.ListTables = f.client.ListTables
-			for range 2 {
-				_, err := importText(f.Context(), other, options, resumedInput)
-				require.NoError(f, err)
-			}
-			require.NoError(f, table.Drop(f.Context()))
-			require.NoError(f, table.Undrop(f.Context()))
-			_, err := importText(f.Context(), f.createTable("empty"), options, resumedInput)
-			require.NoError(f, err)
-			_, err = importText(f.Context(), table, options, resumedInput)
-			require.ErrorContains(f, err, "undropped or restored")
 		})
 	}
 }

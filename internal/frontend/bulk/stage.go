@@ -33,17 +33,14 @@ type stager struct {
 	fileNames []string
 	rows      spool.Spool
 	result    ImportResult
-	// parts are adjacent key ranges of about equal size. digest identifies the rows.
-	parts  []client.Range
-	digest uint64
-	// rowDigest, unlike digest, does not depend on the files and lines that the rows are in.
+	// parts are adjacent key ranges of about equal size.
+	parts []client.Range
+	// rowDigest identifies the rows, whatever files and lines they are in.
 	rowDigest uint64
 	// hasRepeatedCell is set if several lines give a value to one cell.
 	hasRepeatedCell bool
 	// maxRowMemoryBytes estimates what a rowAssembler needs for the widest row.
 	maxRowMemoryBytes int
-	// resumeTimestamp is the timestamp of a bulk import's cells that have none.
-	resumeTimestamp int64
 }
 
 func (s *stager) stageSources(ctx context.Context, sources []Source) error {
@@ -94,7 +91,7 @@ func (s *stager) checkParts(ctx context.Context) (err error) {
 	}
 	err = group.Wait()
 	for _, outcome := range outcomes {
-		s.result.RowCount, s.digest, err = s.result.RowCount+outcome.keyCount, s.digest+outcome.digest, cmp.Or(err, outcome.err)
+		s.result.RowCount, err = s.result.RowCount+outcome.keyCount, cmp.Or(err, outcome.err)
 		s.rowDigest, s.hasRepeatedCell = s.rowDigest+outcome.rowDigest, s.hasRepeatedCell || outcome.hasRepeatedCell
 		s.result.ExpiredCellCount += outcome.retention.expiredCount
 		s.result.DroppedVersionCount += outcome.retention.droppedCount
@@ -105,7 +102,7 @@ func (s *stager) checkParts(ctx context.Context) (err error) {
 
 type partOutcome struct {
 	keyCount          int64
-	digest, rowDigest uint64
+	rowDigest         uint64
 	hasRepeatedCell   bool
 	maxRowMemoryBytes int
 	retention         retentionChecker
@@ -115,22 +112,21 @@ type partOutcome struct {
 func (s *stager) checkPart(ctx context.Context, keys client.Range) partOutcome {
 	checker := duplicateChecker{allowsConflicts: s.options.OnDuplicate == OnDuplicateLast, fileNames: s.fileNames}
 	checker.retention = retentionChecker{families: s.info.Families, now: s.startTime, options: &s.options}
-	var digest, rowDigest, recordIndex uint64
+	var rowDigest, recordIndex uint64
 	var rowMemoryBytes, maxRowMemoryBytes int
 	err := s.rows.VisitRange(keys, func(record []byte, from spool.Origin) error {
-		digest += xxh3.HashSeed(record, uint64(from)) // A sum does not depend on the parts.
 		previousKeyCount := checker.keyCount
 		err := checker.checkRecord(record, from)
 		if checker.keyCount != previousKeyCount {
 			rowMemoryBytes, recordIndex = 0, 0
 		}
-		rowDigest += xxh3.HashSeed(record, recordIndex)
-		if checker.allowsConflicts { // Only then does the order of a key's records matter.
+		rowDigest += xxh3.HashSeed(record, recordIndex) // A sum does not depend on the parts.
+		if checker.allowsConflicts {                    // Only then does the order of a key's records matter.
 			recordIndex++
 		}
 		rowMemoryBytes += estimateAssembledBytes(record)
 		maxRowMemoryBytes = max(maxRowMemoryBytes, rowMemoryBytes)
 		return cmp.Or(ctx.Err(), err)
 	})
-	return partOutcome{checker.keyCount, digest, rowDigest, checker.hasRepeatedCell, maxRowMemoryBytes, checker.retention, err}
+	return partOutcome{checker.keyCount, rowDigest, checker.hasRepeatedCell, maxRowMemoryBytes, checker.retention, err}
 }

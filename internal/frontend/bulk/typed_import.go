@@ -15,7 +15,7 @@ type typedMapper struct {
 	// schema is nil for a table without one.
 	schema         *schema.Schema
 	schemaTemplate keyTemplate
-	// These have indexes of the schema's columns: by name, by name in lower case, and by qualifier.
+	// These have indexes of the schema's columns: by name, by name or qualifier in lower case, and by qualifier.
 	columnIndexes                   map[string]int
 	foldedIndexes, qualifierIndexes map[string][]int
 	coverage                        columnCoverage
@@ -45,6 +45,9 @@ func (m *recordMapper) loadSchema(info client.TableInfo) (err error) {
 		m.columnIndexes[column.Name], m.foldedIndexes[folded] = index, append(m.foldedIndexes[folded], index)
 		if column.KeyIndex < 0 {
 			m.qualifierIndexes[qualifier] = append(m.qualifierIndexes[qualifier], index)
+		}
+		if qualifier = strings.ToLower(qualifier); column.KeyIndex < 0 && qualifier != folded {
+			m.foldedIndexes[qualifier] = append(m.foldedIndexes[qualifier], index)
 		}
 	}
 	if m.schemaTemplate, err = parseKeyTemplate(m.schema.Definition.Key); m.template == nil {

@@ -57,6 +57,8 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.BoolVar(&options.IsBulk, "bulk", false, "ingest the sorted rows as files, splitting regions as needed; an interrupted run resumes")
 	flags.StringVar(&options.CheckpointDirectory, "checkpoint-dir", "", "`DIRECTORY` that records the progress of --bulk (default regiondb in the user's cache directory)")
 	flags.BoolVar(&options.ShouldKeepDeletions, "keep-deletions", false, "resume --bulk although rows of the interrupted run are gone, and do not write them again")
+	flags.BoolVar(&options.ShouldOverwriteRemaining, "overwrite-remaining", false, "resume --bulk although that may undo later deletions or writes of the remaining rows")
+	flags.BoolVar(&options.ShouldStartOver, "start-over", false, "write all rows of an interrupted --bulk again, also over later writes and deletions")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the input and write nothing")
 	allowEmptyValues(command, "null", "columns")
 	return options
@@ -133,7 +135,6 @@ The --key template is text with placeholders:
 		totalBytes.Store(byteCount)
 		cacheDirectory, _ := os.UserCacheDir() // Without one, it is the working directory.
 		options.CheckpointDirectory = cmp.Or(options.CheckpointDirectory, filepath.Join(cacheDirectory, "regiondb"))
-		options.ListTables = run.client.ListTables
 		if options.IsBulk {
 			options.ServerNames = listActiveServers(run)
 		}

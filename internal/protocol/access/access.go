@@ -51,7 +51,7 @@ func AuthorizeAdmin(identity transport.Identity, request *pb.AdminRequest, table
 		return Authorize(identity, pb.Right_RIGHT_READ, table)
 	case *pb.AdminRequest_ListRegions, *pb.AdminRequest_GetSnapshotCursor:
 		return Authorize(identity, pb.Right_RIGHT_READ, table)
-	case *pb.AdminRequest_RecordRangeDeletion:
+	case *pb.AdminRequest_RecordRangeDeletion, *pb.AdminRequest_RecordImport:
 		return Authorize(identity, pb.Right_RIGHT_WRITE, table)
 	case *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_PurgeTable, *pb.AdminRequest_SetGrant,
 		*pb.AdminRequest_MoveRegion, *pb.AdminRequest_SplitRegion, *pb.AdminRequest_MergeRegion,

@@ -118,8 +118,7 @@ type IngestReply struct {
 	Timestamp int64
 	// EndKey, in the reply to IngestBegin, is the end of the region, and so of the upload's rows.
 	EndKey []byte
-	// Reason explains UploadAborted. In the reply to IngestBegin, it is pb.Manifest.ClockRepairMark
-	// as a varint, because clients up to 0.4.0 refuse a further field.
+	// Reason explains UploadAborted. In the reply to IngestBegin, it is an IngestBaseline.
 	Reason string
 }
 

@@ -80,6 +80,7 @@ type AdminRequest struct {
 	//	*AdminRequest_RenewTable
 	//	*AdminRequest_ForgetConsumer
 	//	*AdminRequest_GetClusterTime
+	//	*AdminRequest_RecordImport
 	//	*AdminRequest_GetQuorumStatus
 	//	*AdminRequest_DeclareGone
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
@@ -513,6 +514,15 @@ func (x *AdminRequest) GetGetClusterTime() *Empty {
 	return nil
 }
 
+func (x *AdminRequest) GetRecordImport() *RecordImport {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_RecordImport); ok {
+			return x.RecordImport
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetGetQuorumStatus() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_GetQuorumStatus); ok {
@@ -688,6 +698,10 @@ type AdminRequest_GetClusterTime struct {
 	GetClusterTime *Empty `protobuf:"bytes,78,opt,name=get_cluster_time,json=getClusterTime,proto3,oneof"`
 }
 
+type AdminRequest_RecordImport struct {
+	RecordImport *RecordImport `protobuf:"bytes,90,opt,name=record_import,json=recordImport,proto3,oneof"`
+}
+
 type AdminRequest_GetQuorumStatus struct {
 	// These two need no leader.
 	GetQuorumStatus *Empty `protobuf:"bytes,17,opt,name=get_quorum_status,json=getQuorumStatus,proto3,oneof"`
@@ -771,9 +785,73 @@ func (*AdminRequest_ForgetConsumer) isAdminRequest_Operation() {}
 
 func (*AdminRequest_GetClusterTime) isAdminRequest_Operation() {}
 
+func (*AdminRequest_RecordImport) isAdminRequest_Operation() {}
+
 func (*AdminRequest_GetQuorumStatus) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeclareGone) isAdminRequest_Operation() {}
+
+// RecordImport replaces the entry of Table.unfinished_imports with the row_digest of run.
+type RecordImport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TableId uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Run     *UnfinishedImport      `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Only removes that entry, if it has the run_id of run.
+	IsFinished    bool `protobuf:"varint,3,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordImport) Reset() {
+	*x = RecordImport{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordImport) ProtoMessage() {}
+
+func (x *RecordImport) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordImport.ProtoReflect.Descriptor instead.
+func (*RecordImport) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecordImport) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *RecordImport) GetRun() *UnfinishedImport {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *RecordImport) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
 
 type AdminResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +877,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[1]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +889,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[1]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +902,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AdminResponse) GetCatalogVersion() int64 {
@@ -926,7 +1004,7 @@ type ClusterTime struct {
 
 func (x *ClusterTime) Reset() {
 	*x = ClusterTime{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1016,7 @@ func (x *ClusterTime) String() string {
 func (*ClusterTime) ProtoMessage() {}
 
 func (x *ClusterTime) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1029,7 @@ func (x *ClusterTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterTime.ProtoReflect.Descriptor instead.
 func (*ClusterTime) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterTime) GetUnixMicroseconds() int64 {
@@ -992,7 +1070,7 @@ type RequestHorizon struct {
 
 func (x *RequestHorizon) Reset() {
 	*x = RequestHorizon{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1082,7 @@ func (x *RequestHorizon) String() string {
 func (*RequestHorizon) ProtoMessage() {}
 
 func (x *RequestHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1095,7 @@ func (x *RequestHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestHorizon.ProtoReflect.Descriptor instead.
 func (*RequestHorizon) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RequestHorizon) GetRevision() int64 {
@@ -1041,7 +1119,7 @@ type DeclarationScope struct {
 
 func (x *DeclarationScope) Reset() {
 	*x = DeclarationScope{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1131,7 @@ func (x *DeclarationScope) String() string {
 func (*DeclarationScope) ProtoMessage() {}
 
 func (x *DeclarationScope) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1144,7 @@ func (x *DeclarationScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarationScope.ProtoReflect.Descriptor instead.
 func (*DeclarationScope) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeclarationScope) GetMaxIncarnation() uint64 {
@@ -1102,7 +1180,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1192,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1205,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdminOutcome) GetCode() uint32 {
@@ -1155,7 +1233,7 @@ type RangeDeletion struct {
 
 func (x *RangeDeletion) Reset() {
 	*x = RangeDeletion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1245,7 @@ func (x *RangeDeletion) String() string {
 func (*RangeDeletion) ProtoMessage() {}
 
 func (x *RangeDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1258,7 @@ func (x *RangeDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeDeletion.ProtoReflect.Descriptor instead.
 func (*RangeDeletion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeDeletion) GetStartKey() []byte {
@@ -1210,7 +1288,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1300,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1313,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateTable) GetFamilies() []*Family {
@@ -1300,7 +1378,7 @@ type AlterTable struct {
 
 func (x *AlterTable) Reset() {
 	*x = AlterTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1390,7 @@ func (x *AlterTable) String() string {
 func (*AlterTable) ProtoMessage() {}
 
 func (x *AlterTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1403,7 @@ func (x *AlterTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
 func (*AlterTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AlterTable) GetSetFamilies() []*Family {
@@ -1417,7 +1495,7 @@ type TableDefinition struct {
 
 func (x *TableDefinition) Reset() {
 	*x = TableDefinition{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1507,7 @@ func (x *TableDefinition) String() string {
 func (*TableDefinition) ProtoMessage() {}
 
 func (x *TableDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1520,7 @@ func (x *TableDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableDefinition.ProtoReflect.Descriptor instead.
 func (*TableDefinition) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableDefinition) GetTableId() uint64 {
@@ -1475,7 +1553,7 @@ type RegionKey struct {
 
 func (x *RegionKey) Reset() {
 	*x = RegionKey{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1565,7 @@ func (x *RegionKey) String() string {
 func (*RegionKey) ProtoMessage() {}
 
 func (x *RegionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1578,7 @@ func (x *RegionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionKey.ProtoReflect.Descriptor instead.
 func (*RegionKey) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionKey) GetKey() []byte {
@@ -1521,7 +1599,7 @@ type MoveRegion struct {
 
 func (x *MoveRegion) Reset() {
 	*x = MoveRegion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1611,7 @@ func (x *MoveRegion) String() string {
 func (*MoveRegion) ProtoMessage() {}
 
 func (x *MoveRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1624,7 @@ func (x *MoveRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRegion.ProtoReflect.Descriptor instead.
 func (*MoveRegion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveRegion) GetKey() []byte {
@@ -1576,7 +1654,7 @@ type MaintainRegions struct {
 
 func (x *MaintainRegions) Reset() {
 	*x = MaintainRegions{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1666,7 @@ func (x *MaintainRegions) String() string {
 func (*MaintainRegions) ProtoMessage() {}
 
 func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1679,7 @@ func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRegions.ProtoReflect.Descriptor instead.
 func (*MaintainRegions) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MaintainRegions) GetKey() []byte {
@@ -1644,7 +1722,7 @@ type PurgeDeleted struct {
 
 func (x *PurgeDeleted) Reset() {
 	*x = PurgeDeleted{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1734,7 @@ func (x *PurgeDeleted) String() string {
 func (*PurgeDeleted) ProtoMessage() {}
 
 func (x *PurgeDeleted) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1747,7 @@ func (x *PurgeDeleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeDeleted.ProtoReflect.Descriptor instead.
 func (*PurgeDeleted) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PurgeDeleted) GetStartKey() []byte {
@@ -1697,7 +1775,7 @@ type SetServerState struct {
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1787,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1800,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -1749,7 +1827,7 @@ type AcceptDataLoss struct {
 
 func (x *AcceptDataLoss) Reset() {
 	*x = AcceptDataLoss{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1839,7 @@ func (x *AcceptDataLoss) String() string {
 func (*AcceptDataLoss) ProtoMessage() {}
 
 func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1852,7 @@ func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLoss.ProtoReflect.Descriptor instead.
 func (*AcceptDataLoss) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptDataLoss) GetServer() string {
@@ -1796,7 +1874,7 @@ type DeclareGone struct {
 
 func (x *DeclareGone) Reset() {
 	*x = DeclareGone{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1886,7 @@ func (x *DeclareGone) String() string {
 func (*DeclareGone) ProtoMessage() {}
 
 func (x *DeclareGone) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1899,7 @@ func (x *DeclareGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareGone.ProtoReflect.Descriptor instead.
 func (*DeclareGone) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclareGone) GetNames() []string {
@@ -1850,7 +1928,7 @@ type DeclarationProposal struct {
 
 func (x *DeclarationProposal) Reset() {
 	*x = DeclarationProposal{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1940,7 @@ func (x *DeclarationProposal) String() string {
 func (*DeclarationProposal) ProtoMessage() {}
 
 func (x *DeclarationProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1953,7 @@ func (x *DeclarationProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarationProposal.ProtoReflect.Descriptor instead.
 func (*DeclarationProposal) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeclarationProposal) GetDeclaration() *DeclareGone {
@@ -1902,7 +1980,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1992,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2005,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetGrant) GetClient() string {
@@ -1964,7 +2042,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2054,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2067,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegionStatus) GetRoute() *Route {
@@ -2070,7 +2148,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2160,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2173,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ServerStatus) GetServer() *Server {
@@ -2181,7 +2259,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2271,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2284,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorStatus) GetName() string {
@@ -2279,7 +2357,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2369,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2382,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Event) GetUnixMicroseconds() int64 {
@@ -2345,7 +2423,7 @@ type EventLog struct {
 
 func (x *EventLog) Reset() {
 	*x = EventLog{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2435,7 @@ func (x *EventLog) String() string {
 func (*EventLog) ProtoMessage() {}
 
 func (x *EventLog) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2448,7 @@ func (x *EventLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventLog.ProtoReflect.Descriptor instead.
 func (*EventLog) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EventLog) GetEvents() []*Event {
@@ -2428,7 +2506,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2518,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2531,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -2658,7 +2736,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2748,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2761,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HotKey) GetTable() string {
@@ -2728,7 +2806,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2818,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2831,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RepairStatus) GetRemainingBytes() uint64 {
@@ -2793,7 +2871,7 @@ type CompactionStatus struct {
 
 func (x *CompactionStatus) Reset() {
 	*x = CompactionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2883,7 @@ func (x *CompactionStatus) String() string {
 func (*CompactionStatus) ProtoMessage() {}
 
 func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2896,7 @@ func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus.ProtoReflect.Descriptor instead.
 func (*CompactionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CompactionStatus) GetRemainingBytes() uint64 {
@@ -2866,7 +2944,7 @@ type ConsumerStatus struct {
 
 func (x *ConsumerStatus) Reset() {
 	*x = ConsumerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2956,7 @@ func (x *ConsumerStatus) String() string {
 func (*ConsumerStatus) ProtoMessage() {}
 
 func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2969,7 @@ func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerStatus.ProtoReflect.Descriptor instead.
 func (*ConsumerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConsumerStatus) GetTable() string {
@@ -2940,7 +3018,7 @@ type ClientLimit struct {
 
 func (x *ClientLimit) Reset() {
 	*x = ClientLimit{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3030,7 @@ func (x *ClientLimit) String() string {
 func (*ClientLimit) ProtoMessage() {}
 
 func (x *ClientLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[29]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3043,7 @@ func (x *ClientLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLimit.ProtoReflect.Descriptor instead.
 func (*ClientLimit) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClientLimit) GetName() string {
@@ -2992,7 +3070,7 @@ type TrafficSample struct {
 
 func (x *TrafficSample) Reset() {
 	*x = TrafficSample{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3082,7 @@ func (x *TrafficSample) String() string {
 func (*TrafficSample) ProtoMessage() {}
 
 func (x *TrafficSample) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[30]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3095,7 @@ func (x *TrafficSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSample.ProtoReflect.Descriptor instead.
 func (*TrafficSample) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrafficSample) GetOperations() []*OperationTraffic {
@@ -3040,7 +3118,7 @@ type OperationTraffic struct {
 
 func (x *OperationTraffic) Reset() {
 	*x = OperationTraffic{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3130,7 @@ func (x *OperationTraffic) String() string {
 func (*OperationTraffic) ProtoMessage() {}
 
 func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3143,7 @@ func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationTraffic.ProtoReflect.Descriptor instead.
 func (*OperationTraffic) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OperationTraffic) GetOperation() string {
@@ -3106,7 +3184,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3196,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3209,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -3153,7 +3231,7 @@ type CompactionStatus_Job struct {
 
 func (x *CompactionStatus_Job) Reset() {
 	*x = CompactionStatus_Job{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[37]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3243,7 @@ func (x *CompactionStatus_Job) String() string {
 func (*CompactionStatus_Job) ProtoMessage() {}
 
 func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[37]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3256,7 @@ func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus_Job.ProtoReflect.Descriptor instead.
 func (*CompactionStatus_Job) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27, 0}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *CompactionStatus_Job) GetTable() string {
@@ -3213,7 +3291,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x17regiondb/v1/lease.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xf8\x15\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x17regiondb/v1/lease.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xba\x16\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -3268,10 +3346,16 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"renewTable\x12)\n" +
 	"\x0fforget_consumer\x18M \x01(\tH\x00R\x0eforgetConsumer\x12>\n" +
 	"\x10get_cluster_time\x18N \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0egetClusterTime\x12@\n" +
+	"\rrecord_import\x18Z \x01(\v2\x19.regiondb.v1.RecordImportH\x00R\frecordImport\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
 	"\toperationB\x11\n" +
-	"\x0f_start_revision\"\xa5\x05\n" +
+	"\x0f_start_revision\"{\n" +
+	"\fRecordImport\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12/\n" +
+	"\x03run\x18\x02 \x01(\v2\x1d.regiondb.v1.UnfinishedImportR\x03run\x12\x1f\n" +
+	"\vis_finished\x18\x03 \x01(\bR\n" +
+	"isFinished\"\xa5\x05\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
@@ -3511,154 +3595,158 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),         // 0: regiondb.v1.AdminRequest
-	(*AdminResponse)(nil),        // 1: regiondb.v1.AdminResponse
-	(*ClusterTime)(nil),          // 2: regiondb.v1.ClusterTime
-	(*RequestHorizon)(nil),       // 3: regiondb.v1.RequestHorizon
-	(*DeclarationScope)(nil),     // 4: regiondb.v1.DeclarationScope
-	(*AdminOutcome)(nil),         // 5: regiondb.v1.AdminOutcome
-	(*RangeDeletion)(nil),        // 6: regiondb.v1.RangeDeletion
-	(*CreateTable)(nil),          // 7: regiondb.v1.CreateTable
-	(*AlterTable)(nil),           // 8: regiondb.v1.AlterTable
-	(*TableDefinition)(nil),      // 9: regiondb.v1.TableDefinition
-	(*RegionKey)(nil),            // 10: regiondb.v1.RegionKey
-	(*MoveRegion)(nil),           // 11: regiondb.v1.MoveRegion
-	(*MaintainRegions)(nil),      // 12: regiondb.v1.MaintainRegions
-	(*PurgeDeleted)(nil),         // 13: regiondb.v1.PurgeDeleted
-	(*SetServerState)(nil),       // 14: regiondb.v1.SetServerState
-	(*AcceptDataLoss)(nil),       // 15: regiondb.v1.AcceptDataLoss
-	(*DeclareGone)(nil),          // 16: regiondb.v1.DeclareGone
-	(*DeclarationProposal)(nil),  // 17: regiondb.v1.DeclarationProposal
-	(*SetGrant)(nil),             // 18: regiondb.v1.SetGrant
-	(*RegionStatus)(nil),         // 19: regiondb.v1.RegionStatus
-	(*ServerStatus)(nil),         // 20: regiondb.v1.ServerStatus
-	(*CoordinatorStatus)(nil),    // 21: regiondb.v1.CoordinatorStatus
-	(*Event)(nil),                // 22: regiondb.v1.Event
-	(*EventLog)(nil),             // 23: regiondb.v1.EventLog
-	(*ClusterStatus)(nil),        // 24: regiondb.v1.ClusterStatus
-	(*HotKey)(nil),               // 25: regiondb.v1.HotKey
-	(*RepairStatus)(nil),         // 26: regiondb.v1.RepairStatus
-	(*CompactionStatus)(nil),     // 27: regiondb.v1.CompactionStatus
-	(*ConsumerStatus)(nil),       // 28: regiondb.v1.ConsumerStatus
-	(*ClientLimit)(nil),          // 29: regiondb.v1.ClientLimit
-	(*TrafficSample)(nil),        // 30: regiondb.v1.TrafficSample
-	(*OperationTraffic)(nil),     // 31: regiondb.v1.OperationTraffic
-	(*ServerCounters)(nil),       // 32: regiondb.v1.ServerCounters
-	nil,                          // 33: regiondb.v1.CreateTable.AttributesEntry
-	nil,                          // 34: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                          // 35: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	nil,                          // 36: regiondb.v1.TableDefinition.AttributesEntry
-	(*CompactionStatus_Job)(nil), // 37: regiondb.v1.CompactionStatus.Job
-	nil,                          // 38: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),                // 39: regiondb.v1.Empty
-	(*Settings)(nil),             // 40: regiondb.v1.Settings
-	(*RestoreSnapshot)(nil),      // 41: regiondb.v1.RestoreSnapshot
-	(*SetSnapshotExpiry)(nil),    // 42: regiondb.v1.SetSnapshotExpiry
-	(*BeginRestore)(nil),         // 43: regiondb.v1.BeginRestore
-	(*RenewSnapshot)(nil),        // 44: regiondb.v1.RenewSnapshot
-	(*DeletionSummary)(nil),      // 45: regiondb.v1.DeletionSummary
-	(*SnapshotStatus)(nil),       // 46: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),          // 47: regiondb.v1.AuditRecord
-	(*TemporarySnapshot)(nil),    // 48: regiondb.v1.TemporarySnapshot
-	(*RestoreResult)(nil),        // 49: regiondb.v1.RestoreResult
-	(*SnapshotCursor)(nil),       // 50: regiondb.v1.SnapshotCursor
-	(*TimeStep)(nil),             // 51: regiondb.v1.TimeStep
-	(*Family)(nil),               // 52: regiondb.v1.Family
-	(*ClockAdvance)(nil),         // 53: regiondb.v1.ClockAdvance
-	(Server_State)(0),            // 54: regiondb.v1.Server.State
-	(Right)(0),                   // 55: regiondb.v1.Right
-	(*Route)(nil),                // 56: regiondb.v1.Route
-	(*RegionReport)(nil),         // 57: regiondb.v1.RegionReport
-	(*Server)(nil),               // 58: regiondb.v1.Server
-	(*NodeVersion)(nil),          // 59: regiondb.v1.NodeVersion
-	(*RetentionStatus)(nil),      // 60: regiondb.v1.RetentionStatus
-	(*ClientUsage)(nil),          // 61: regiondb.v1.ClientUsage
-	(*CompactionReport)(nil),     // 62: regiondb.v1.CompactionReport
+	(*RecordImport)(nil),         // 1: regiondb.v1.RecordImport
+	(*AdminResponse)(nil),        // 2: regiondb.v1.AdminResponse
+	(*ClusterTime)(nil),          // 3: regiondb.v1.ClusterTime
+	(*RequestHorizon)(nil),       // 4: regiondb.v1.RequestHorizon
+	(*DeclarationScope)(nil),     // 5: regiondb.v1.DeclarationScope
+	(*AdminOutcome)(nil),         // 6: regiondb.v1.AdminOutcome
+	(*RangeDeletion)(nil),        // 7: regiondb.v1.RangeDeletion
+	(*CreateTable)(nil),          // 8: regiondb.v1.CreateTable
+	(*AlterTable)(nil),           // 9: regiondb.v1.AlterTable
+	(*TableDefinition)(nil),      // 10: regiondb.v1.TableDefinition
+	(*RegionKey)(nil),            // 11: regiondb.v1.RegionKey
+	(*MoveRegion)(nil),           // 12: regiondb.v1.MoveRegion
+	(*MaintainRegions)(nil),      // 13: regiondb.v1.MaintainRegions
+	(*PurgeDeleted)(nil),         // 14: regiondb.v1.PurgeDeleted
+	(*SetServerState)(nil),       // 15: regiondb.v1.SetServerState
+	(*AcceptDataLoss)(nil),       // 16: regiondb.v1.AcceptDataLoss
+	(*DeclareGone)(nil),          // 17: regiondb.v1.DeclareGone
+	(*DeclarationProposal)(nil),  // 18: regiondb.v1.DeclarationProposal
+	(*SetGrant)(nil),             // 19: regiondb.v1.SetGrant
+	(*RegionStatus)(nil),         // 20: regiondb.v1.RegionStatus
+	(*ServerStatus)(nil),         // 21: regiondb.v1.ServerStatus
+	(*CoordinatorStatus)(nil),    // 22: regiondb.v1.CoordinatorStatus
+	(*Event)(nil),                // 23: regiondb.v1.Event
+	(*EventLog)(nil),             // 24: regiondb.v1.EventLog
+	(*ClusterStatus)(nil),        // 25: regiondb.v1.ClusterStatus
+	(*HotKey)(nil),               // 26: regiondb.v1.HotKey
+	(*RepairStatus)(nil),         // 27: regiondb.v1.RepairStatus
+	(*CompactionStatus)(nil),     // 28: regiondb.v1.CompactionStatus
+	(*ConsumerStatus)(nil),       // 29: regiondb.v1.ConsumerStatus
+	(*ClientLimit)(nil),          // 30: regiondb.v1.ClientLimit
+	(*TrafficSample)(nil),        // 31: regiondb.v1.TrafficSample
+	(*OperationTraffic)(nil),     // 32: regiondb.v1.OperationTraffic
+	(*ServerCounters)(nil),       // 33: regiondb.v1.ServerCounters
+	nil,                          // 34: regiondb.v1.CreateTable.AttributesEntry
+	nil,                          // 35: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                          // 36: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                          // 37: regiondb.v1.TableDefinition.AttributesEntry
+	(*CompactionStatus_Job)(nil), // 38: regiondb.v1.CompactionStatus.Job
+	nil,                          // 39: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),                // 40: regiondb.v1.Empty
+	(*Settings)(nil),             // 41: regiondb.v1.Settings
+	(*RestoreSnapshot)(nil),      // 42: regiondb.v1.RestoreSnapshot
+	(*SetSnapshotExpiry)(nil),    // 43: regiondb.v1.SetSnapshotExpiry
+	(*BeginRestore)(nil),         // 44: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),        // 45: regiondb.v1.RenewSnapshot
+	(*DeletionSummary)(nil),      // 46: regiondb.v1.DeletionSummary
+	(*UnfinishedImport)(nil),     // 47: regiondb.v1.UnfinishedImport
+	(*SnapshotStatus)(nil),       // 48: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),          // 49: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil),    // 50: regiondb.v1.TemporarySnapshot
+	(*RestoreResult)(nil),        // 51: regiondb.v1.RestoreResult
+	(*SnapshotCursor)(nil),       // 52: regiondb.v1.SnapshotCursor
+	(*TimeStep)(nil),             // 53: regiondb.v1.TimeStep
+	(*Family)(nil),               // 54: regiondb.v1.Family
+	(*ClockAdvance)(nil),         // 55: regiondb.v1.ClockAdvance
+	(Server_State)(0),            // 56: regiondb.v1.Server.State
+	(Right)(0),                   // 57: regiondb.v1.Right
+	(*Route)(nil),                // 58: regiondb.v1.Route
+	(*RegionReport)(nil),         // 59: regiondb.v1.RegionReport
+	(*Server)(nil),               // 60: regiondb.v1.Server
+	(*NodeVersion)(nil),          // 61: regiondb.v1.NodeVersion
+	(*RetentionStatus)(nil),      // 62: regiondb.v1.RetentionStatus
+	(*ClientUsage)(nil),          // 63: regiondb.v1.ClientUsage
+	(*CompactionReport)(nil),     // 64: regiondb.v1.CompactionReport
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
-	7,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
-	8,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	39, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	39, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
-	11, // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
-	10, // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
-	10, // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
-	12, // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	39, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	40, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
-	14, // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
-	15, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
-	18, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	39, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
-	6,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
-	39, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
-	39, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
-	39, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
-	41, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	42, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
-	41, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
-	39, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
-	43, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
-	44, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
-	39, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
-	45, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
-	39, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
-	29, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
-	13, // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
-	39, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
-	39, // 30: regiondb.v1.AdminRequest.get_cluster_time:type_name -> regiondb.v1.Empty
-	39, // 31: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	16, // 32: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	19, // 33: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	24, // 34: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	46, // 35: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	47, // 36: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	48, // 37: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	49, // 38: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
-	50, // 39: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
-	2,  // 40: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
-	51, // 41: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
-	51, // 42: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
-	17, // 43: regiondb.v1.DeclarationScope.proposal:type_name -> regiondb.v1.DeclarationProposal
-	52, // 44: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	33, // 45: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	52, // 46: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	34, // 47: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	35, // 48: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	9,  // 49: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
-	36, // 50: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
-	53, // 51: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
-	54, // 52: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	16, // 53: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
-	55, // 54: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	56, // 55: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	57, // 56: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	58, // 57: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	59, // 58: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
-	22, // 59: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
-	21, // 60: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	20, // 61: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	22, // 62: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	40, // 63: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	17, // 64: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
-	60, // 65: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	30, // 66: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	61, // 67: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	26, // 68: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
-	27, // 69: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
-	28, // 70: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
-	25, // 71: regiondb.v1.ClusterStatus.hot_keys:type_name -> regiondb.v1.HotKey
-	37, // 72: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
-	31, // 73: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	38, // 74: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	62, // 75: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	8,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
+	9,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
+	40, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	40, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	12, // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
+	11, // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
+	11, // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
+	13, // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
+	40, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	41, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	15, // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
+	16, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
+	19, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
+	40, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	7,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
+	40, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
+	40, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
+	40, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
+	42, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
+	43, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
+	42, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
+	40, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
+	44, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
+	45, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
+	40, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	46, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	40, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
+	30, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
+	14, // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
+	40, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
+	40, // 30: regiondb.v1.AdminRequest.get_cluster_time:type_name -> regiondb.v1.Empty
+	1,  // 31: regiondb.v1.AdminRequest.record_import:type_name -> regiondb.v1.RecordImport
+	40, // 32: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	17, // 33: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	47, // 34: regiondb.v1.RecordImport.run:type_name -> regiondb.v1.UnfinishedImport
+	20, // 35: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	25, // 36: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	48, // 37: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	49, // 38: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	50, // 39: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	51, // 40: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
+	52, // 41: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
+	3,  // 42: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
+	53, // 43: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
+	53, // 44: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
+	18, // 45: regiondb.v1.DeclarationScope.proposal:type_name -> regiondb.v1.DeclarationProposal
+	54, // 46: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	34, // 47: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	54, // 48: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	35, // 49: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	36, // 50: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	10, // 51: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
+	37, // 52: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
+	55, // 53: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
+	56, // 54: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	17, // 55: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
+	57, // 56: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	58, // 57: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	59, // 58: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	60, // 59: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	61, // 60: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
+	23, // 61: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
+	22, // 62: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	21, // 63: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	23, // 64: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	41, // 65: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	18, // 66: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
+	62, // 67: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	31, // 68: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	63, // 69: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	27, // 70: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
+	28, // 71: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
+	29, // 72: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
+	26, // 73: regiondb.v1.ClusterStatus.hot_keys:type_name -> regiondb.v1.HotKey
+	38, // 74: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
+	32, // 75: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	39, // 76: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	64, // 77: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -3710,18 +3798,19 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_RenewTable)(nil),
 		(*AdminRequest_ForgetConsumer)(nil),
 		(*AdminRequest_GetClusterTime)(nil),
+		(*AdminRequest_RecordImport)(nil),
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}
-	file_regiondb_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_regiondb_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,8 +125,10 @@ type Manifest struct {
 	// server_timestamp_bound_mark equals timestamp_mark, because releases up to 0.6.0 change neither.
 	ServerTimestampBound     int64 `protobuf:"varint,44,opt,name=server_timestamp_bound,json=serverTimestampBound,proto3" json:"server_timestamp_bound,omitempty"`
 	ServerTimestampBoundMark int64 `protobuf:"varint,45,opt,name=server_timestamp_bound_mark,json=serverTimestampBoundMark,proto3" json:"server_timestamp_bound_mark,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The region's clock at the last flushed or ingested deletion or restore. Releases up to 0.6.0 do not advance it.
+	LastDeletionTimestamp int64 `protobuf:"varint,60,opt,name=last_deletion_timestamp,json=lastDeletionTimestamp,proto3" json:"last_deletion_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -316,6 +318,13 @@ func (x *Manifest) GetServerTimestampBound() int64 {
 func (x *Manifest) GetServerTimestampBoundMark() int64 {
 	if x != nil {
 		return x.ServerTimestampBoundMark
+	}
+	return 0
+}
+
+func (x *Manifest) GetLastDeletionTimestamp() int64 {
+	if x != nil {
+		return x.LastDeletionTimestamp
 	}
 	return 0
 }
@@ -915,7 +924,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xfc\b\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xb4\t\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -943,7 +952,8 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
 	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\x124\n" +
 	"\x16server_timestamp_bound\x18, \x01(\x03R\x14serverTimestampBound\x12=\n" +
-	"\x1bserver_timestamp_bound_mark\x18- \x01(\x03R\x18serverTimestampBoundMark\"\x80\x03\n" +
+	"\x1bserver_timestamp_bound_mark\x18- \x01(\x03R\x18serverTimestampBoundMark\x126\n" +
+	"\x17last_deletion_timestamp\x18< \x01(\x03R\x15lastDeletionTimestamp\"\x80\x03\n" +
 	"\tChangeLog\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12\x1d\n" +
 	"\n" +

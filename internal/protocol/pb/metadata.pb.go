@@ -387,7 +387,7 @@ func (x Server_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Server_State.Descriptor instead.
 func (Server_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Incarnation_State int32
@@ -438,7 +438,7 @@ func (x Incarnation_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incarnation_State.Descriptor instead.
 func (Incarnation_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Family is a column family and its retention limits.
@@ -633,8 +633,10 @@ type Table struct {
 	LastGrantChange *GrantChange `protobuf:"bytes,21,opt,name=last_grant_change,json=lastGrantChange,proto3" json:"last_grant_change,omitempty"`
 	// Cluster time before which a write may have been sent to an earlier table with this name. Releases up to 0.6.0 set none.
 	PredecessorEndTime int64 `protobuf:"varint,44,opt,name=predecessor_end_time,json=predecessorEndTime,proto3" json:"predecessor_end_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last 256 bulk imports that have begun and not finished, oldest first. Releases up to 0.6.0 add none.
+	UnfinishedImports []*UnfinishedImport `protobuf:"bytes,60,rep,name=unfinished_imports,json=unfinishedImports,proto3" json:"unfinished_imports,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -772,6 +774,77 @@ func (x *Table) GetPredecessorEndTime() int64 {
 	return 0
 }
 
+func (x *Table) GetUnfinishedImports() []*UnfinishedImport {
+	if x != nil {
+		return x.UnfinishedImports
+	}
+	return nil
+}
+
+// UnfinishedImport lets `import --bulk` tell a resumption without its checkpoint from a new import.
+type UnfinishedImport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the rows of the input.
+	RowDigest uint64 `protobuf:"fixed64,1,opt,name=row_digest,json=rowDigest,proto3" json:"row_digest,omitempty"`
+	// Identifies the checkpoint.
+	RunId uint64 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The highest clock of the regions before the first write, in microseconds.
+	StartTime     int64 `protobuf:"varint,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfinishedImport) Reset() {
+	*x = UnfinishedImport{}
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfinishedImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfinishedImport) ProtoMessage() {}
+
+func (x *UnfinishedImport) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfinishedImport.ProtoReflect.Descriptor instead.
+func (*UnfinishedImport) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnfinishedImport) GetRowDigest() uint64 {
+	if x != nil {
+		return x.RowDigest
+	}
+	return 0
+}
+
+func (x *UnfinishedImport) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *UnfinishedImport) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
 // GrantChange lets a restore decide whether the grants that it has read are those of its instant.
 type GrantChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -785,7 +858,7 @@ type GrantChange struct {
 
 func (x *GrantChange) Reset() {
 	*x = GrantChange{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +870,7 @@ func (x *GrantChange) String() string {
 func (*GrantChange) ProtoMessage() {}
 
 func (x *GrantChange) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +883,7 @@ func (x *GrantChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantChange.ProtoReflect.Descriptor instead.
 func (*GrantChange) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GrantChange) GetSequence() uint64 {
@@ -842,7 +915,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +927,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +940,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AttributeChange) GetSequence() uint64 {
@@ -909,7 +982,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +994,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1007,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Follower) GetId() uint64 {
@@ -1023,7 +1096,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1108,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1121,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Server) GetId() uint64 {
@@ -1245,7 +1318,7 @@ type DiskSet struct {
 
 func (x *DiskSet) Reset() {
 	*x = DiskSet{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1330,7 @@ func (x *DiskSet) String() string {
 func (*DiskSet) ProtoMessage() {}
 
 func (x *DiskSet) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1343,7 @@ func (x *DiskSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSet.ProtoReflect.Descriptor instead.
 func (*DiskSet) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskSet) GetJournalDiskId() uint64 {
@@ -1306,7 +1379,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1391,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1404,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -1370,7 +1443,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1455,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1468,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Incarnation) GetId() uint64 {
@@ -1456,7 +1529,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1541,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1554,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Route) GetRegionId() uint64 {
@@ -1568,7 +1641,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1653,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1666,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Activation) GetEntries() []*Activation_Entry {
@@ -1625,7 +1698,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1710,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1723,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settings) GetCompactionPaused() bool {
@@ -1692,7 +1765,7 @@ type ClientUsage struct {
 
 func (x *ClientUsage) Reset() {
 	*x = ClientUsage{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1777,7 @@ func (x *ClientUsage) String() string {
 func (*ClientUsage) ProtoMessage() {}
 
 func (x *ClientUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1790,7 @@ func (x *ClientUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientUsage.ProtoReflect.Descriptor instead.
 func (*ClientUsage) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClientUsage) GetName() string {
@@ -1760,7 +1833,7 @@ type CatalogDelta struct {
 
 func (x *CatalogDelta) Reset() {
 	*x = CatalogDelta{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1845,7 @@ func (x *CatalogDelta) String() string {
 func (*CatalogDelta) ProtoMessage() {}
 
 func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1858,7 @@ func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDelta.ProtoReflect.Descriptor instead.
 func (*CatalogDelta) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatalogDelta) GetSinceVersion() int64 {
@@ -1870,7 +1943,7 @@ type CatalogDeltaPart struct {
 
 func (x *CatalogDeltaPart) Reset() {
 	*x = CatalogDeltaPart{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1955,7 @@ func (x *CatalogDeltaPart) String() string {
 func (*CatalogDeltaPart) ProtoMessage() {}
 
 func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1968,7 @@ func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDeltaPart.ProtoReflect.Descriptor instead.
 func (*CatalogDeltaPart) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CatalogDeltaPart) GetTransferId() uint64 {
@@ -1935,7 +2008,7 @@ type StoredFile struct {
 
 func (x *StoredFile) Reset() {
 	*x = StoredFile{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2020,7 @@ func (x *StoredFile) String() string {
 func (*StoredFile) ProtoMessage() {}
 
 func (x *StoredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2033,7 @@ func (x *StoredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFile.ProtoReflect.Descriptor instead.
 func (*StoredFile) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredFile) GetIncarnation() uint64 {
@@ -2009,7 +2082,7 @@ type LogSource struct {
 
 func (x *LogSource) Reset() {
 	*x = LogSource{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2094,7 @@ func (x *LogSource) String() string {
 func (*LogSource) ProtoMessage() {}
 
 func (x *LogSource) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2107,7 @@ func (x *LogSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSource.ProtoReflect.Descriptor instead.
 func (*LogSource) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogSource) GetIncarnation() uint64 {
@@ -2064,7 +2137,7 @@ type Activation_Entry struct {
 
 func (x *Activation_Entry) Reset() {
 	*x = Activation_Entry{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[21]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2149,7 @@ func (x *Activation_Entry) String() string {
 func (*Activation_Entry) ProtoMessage() {}
 
 func (x *Activation_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[21]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2162,7 @@ func (x *Activation_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation_Entry.ProtoReflect.Descriptor instead.
 func (*Activation_Entry) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Activation_Entry) GetRegionId() uint64 {
@@ -2138,7 +2211,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
 	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
 	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\x12B\n" +
-	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\"\xa6\a\n" +
+	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\"\xf4\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -2158,7 +2231,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"former_ids\x18\r \x03(\x04R\tformerIds\x12I\n" +
 	"\x11attribute_changes\x18\x14 \x03(\v2\x1c.regiondb.v1.AttributeChangeR\x10attributeChanges\x12D\n" +
 	"\x11last_grant_change\x18\x15 \x01(\v2\x18.regiondb.v1.GrantChangeR\x0flastGrantChange\x120\n" +
-	"\x14predecessor_end_time\x18, \x01(\x03R\x12predecessorEndTime\x1aM\n" +
+	"\x14predecessor_end_time\x18, \x01(\x03R\x12predecessorEndTime\x12L\n" +
+	"\x12unfinished_imports\x18< \x03(\v2\x1d.regiondb.v1.UnfinishedImportR\x11unfinishedImports\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +
@@ -2169,7 +2243,13 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DROPPING\x10\x02\x12\x13\n" +
-	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"V\n" +
+	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"g\n" +
+	"\x10UnfinishedImport\x12\x1d\n" +
+	"\n" +
+	"row_digest\x18\x01 \x01(\x06R\trowDigest\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\x03R\tstartTime\"V\n" +
 	"\vGrantChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x11unix_microseconds\x18\x02 \x01(\x03R\x10unixMicroseconds\"\xf4\x01\n" +
@@ -2347,7 +2427,7 @@ func file_regiondb_v1_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(Aggregator)(0),          // 0: regiondb.v1.Aggregator
 	(Right)(0),               // 1: regiondb.v1.Right
@@ -2360,59 +2440,61 @@ var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(*Family)(nil),           // 8: regiondb.v1.Family
 	(*Schema)(nil),           // 9: regiondb.v1.Schema
 	(*Table)(nil),            // 10: regiondb.v1.Table
-	(*GrantChange)(nil),      // 11: regiondb.v1.GrantChange
-	(*AttributeChange)(nil),  // 12: regiondb.v1.AttributeChange
-	(*Follower)(nil),         // 13: regiondb.v1.Follower
-	(*Server)(nil),           // 14: regiondb.v1.Server
-	(*DiskSet)(nil),          // 15: regiondb.v1.DiskSet
-	(*NodeVersion)(nil),      // 16: regiondb.v1.NodeVersion
-	(*Incarnation)(nil),      // 17: regiondb.v1.Incarnation
-	(*Route)(nil),            // 18: regiondb.v1.Route
-	(*Activation)(nil),       // 19: regiondb.v1.Activation
-	(*Settings)(nil),         // 20: regiondb.v1.Settings
-	(*ClientUsage)(nil),      // 21: regiondb.v1.ClientUsage
-	(*CatalogDelta)(nil),     // 22: regiondb.v1.CatalogDelta
-	(*CatalogDeltaPart)(nil), // 23: regiondb.v1.CatalogDeltaPart
-	(*StoredFile)(nil),       // 24: regiondb.v1.StoredFile
-	(*LogSource)(nil),        // 25: regiondb.v1.LogSource
-	nil,                      // 26: regiondb.v1.Table.GrantsEntry
-	nil,                      // 27: regiondb.v1.Table.AttributesEntry
-	nil,                      // 28: regiondb.v1.AttributeChange.SetAttributesEntry
-	(*Activation_Entry)(nil), // 29: regiondb.v1.Activation.Entry
-	nil,                      // 30: regiondb.v1.Settings.ClientLimitsEntry
+	(*UnfinishedImport)(nil), // 11: regiondb.v1.UnfinishedImport
+	(*GrantChange)(nil),      // 12: regiondb.v1.GrantChange
+	(*AttributeChange)(nil),  // 13: regiondb.v1.AttributeChange
+	(*Follower)(nil),         // 14: regiondb.v1.Follower
+	(*Server)(nil),           // 15: regiondb.v1.Server
+	(*DiskSet)(nil),          // 16: regiondb.v1.DiskSet
+	(*NodeVersion)(nil),      // 17: regiondb.v1.NodeVersion
+	(*Incarnation)(nil),      // 18: regiondb.v1.Incarnation
+	(*Route)(nil),            // 19: regiondb.v1.Route
+	(*Activation)(nil),       // 20: regiondb.v1.Activation
+	(*Settings)(nil),         // 21: regiondb.v1.Settings
+	(*ClientUsage)(nil),      // 22: regiondb.v1.ClientUsage
+	(*CatalogDelta)(nil),     // 23: regiondb.v1.CatalogDelta
+	(*CatalogDeltaPart)(nil), // 24: regiondb.v1.CatalogDeltaPart
+	(*StoredFile)(nil),       // 25: regiondb.v1.StoredFile
+	(*LogSource)(nil),        // 26: regiondb.v1.LogSource
+	nil,                      // 27: regiondb.v1.Table.GrantsEntry
+	nil,                      // 28: regiondb.v1.Table.AttributesEntry
+	nil,                      // 29: regiondb.v1.AttributeChange.SetAttributesEntry
+	(*Activation_Entry)(nil), // 30: regiondb.v1.Activation.Entry
+	nil,                      // 31: regiondb.v1.Settings.ClientLimitsEntry
 }
 var file_regiondb_v1_metadata_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Family.aggregator:type_name -> regiondb.v1.Aggregator
 	8,  // 1: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
 	9,  // 2: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
 	5,  // 3: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
-	26, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
-	27, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
-	13, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
-	12, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
-	11, // 8: regiondb.v1.Table.last_grant_change:type_name -> regiondb.v1.GrantChange
-	28, // 9: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
-	6,  // 10: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
-	16, // 11: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
-	3,  // 12: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
-	2,  // 13: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
-	15, // 14: regiondb.v1.Server.former_disks:type_name -> regiondb.v1.DiskSet
-	7,  // 15: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
-	2,  // 16: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
-	4,  // 17: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
-	29, // 18: regiondb.v1.Activation.entries:type_name -> regiondb.v1.Activation.Entry
-	30, // 19: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
-	18, // 20: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
-	10, // 21: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
-	14, // 22: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
-	20, // 23: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
-	23, // 24: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
-	1,  // 25: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
+	28, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
+	14, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
+	13, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
+	12, // 8: regiondb.v1.Table.last_grant_change:type_name -> regiondb.v1.GrantChange
+	11, // 9: regiondb.v1.Table.unfinished_imports:type_name -> regiondb.v1.UnfinishedImport
+	29, // 10: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
+	6,  // 11: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
+	17, // 12: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
+	3,  // 13: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
+	2,  // 14: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
+	16, // 15: regiondb.v1.Server.former_disks:type_name -> regiondb.v1.DiskSet
+	7,  // 16: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
+	2,  // 17: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
+	4,  // 18: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
+	30, // 19: regiondb.v1.Activation.entries:type_name -> regiondb.v1.Activation.Entry
+	31, // 20: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
+	19, // 21: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
+	10, // 22: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
+	15, // 23: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
+	21, // 24: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
+	24, // 25: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
+	1,  // 26: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metadata_proto_init() }
@@ -2426,7 +2508,7 @@ func file_regiondb_v1_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metadata_proto_rawDesc), len(file_regiondb_v1_metadata_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

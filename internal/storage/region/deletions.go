@@ -37,7 +37,7 @@ func (b *writeBuffer) trackRecordEffects(applied *record) {
 	}
 	if applied.kind == recordDeleteRange || deletesCells {
 		b.deletionCount.Add(1)
-		b.deletionTimestamp = cmp.Or(b.deletionTimestamp, applied.Timestamp)
+		b.deletionTimestamp, b.lastDeletionTimestamp = cmp.Or(b.deletionTimestamp, applied.Timestamp), applied.Timestamp
 	}
 }
 

@@ -86,6 +86,7 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 		manifest.Files = append(manifest.Files, files...)
 		manifest.HasHeldRows = manifest.HasHeldRows || frozen.hasCells
 		manifest.FlushedSequence = frozen.lastSequence
+		manifest.LastDeletionTimestamp = max(manifest.LastDeletionTimestamp, frozen.lastDeletionTimestamp)
 		manifest.TimestampMark = max(manifest.TimestampMark, frozen.lastTimestamp)
 		// A promoted standby may have the inherited records in two buffers.
 		if frozen.lastSequence >= r.inheritedSequence {

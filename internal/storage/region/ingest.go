@@ -37,6 +37,8 @@ type Ingestion struct {
 	Guard Guard
 	// ClockRepairMark is that of the manifest at the ingestion's beginning.
 	ClockRepairMark int64
+	// LastDeletionTimestamp is the region's clock at its last deletion or restore before the ingestion's beginning.
+	LastDeletionTimestamp int64
 
 	region *Region
 	job    *job
@@ -59,6 +61,8 @@ type Ingestion struct {
 	beginReadPoint, maxStoredTimestamp int64
 	// deletionTimestamp is deletedNow once a mutation has deleted its row.
 	deletionTimestamp int64
+	// hasDeletion is set once a mutation has deleted anything.
+	hasDeletion bool
 	// isTimestampPersistent is set by PersistTimestamp.
 	isTimestampPersistent bool
 	// receiptTimestamp is the last result of AdvanceReceiptTimestamp.
@@ -105,8 +109,15 @@ func (r *Region) newIngestion() (*Ingestion, *pb.Manifest, error) {
 		return nil, nil, fmt.Errorf("ingest into region %d: %w", r.id, errNoClusterTime)
 	}
 	begun := &Ingestion{UploadID: rand.Uint64(), ClockRepairMark: manifest.ClockRepairMark, region: r, schema: manifest.Schema, beginTime: now, cellTimestamp: now.CellTimestamp}
+	set := r.sources.Load()
+	if begun.LastDeletionTimestamp = max(manifest.LastDeletionTimestamp, set.active.lastDeletionTimestamp); set.frozen != nil {
+		begun.LastDeletionTimestamp = max(begun.LastDeletionTimestamp, set.frozen.lastDeletionTimestamp)
+	}
 	return begun, manifest, begun.pinFutureCells()
 }
+
+// GetMaxStoredTimestamp returns an upper bound of the timestamps of the region's cells at the ingestion's beginning.
+func (i *Ingestion) GetMaxStoredTimestamp() int64 { return i.maxStoredTimestamp }
 
 // GetTimestamp returns the timestamp of the cells that have none of their own.
 func (i *Ingestion) GetTimestamp() int64 { return i.cellTimestamp }
@@ -241,6 +252,9 @@ func (i *Ingestion) commitFiles(id row.RequestID, deletedRanges []row.Range, lin
 			files[0].DeletionTimestamp = 0
 		}
 		manifest.Files = append(manifest.Files, files...)
+		if i.hasDeletion || len(deletedRanges) > 0 {
+			manifest.LastDeletionTimestamp = max(manifest.LastDeletionTimestamp, now.Timestamp)
+		}
 		now.StoreInManifest(manifest)
 		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: receiptTimestamp})
 	}})

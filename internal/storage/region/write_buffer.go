@@ -35,6 +35,8 @@ type writeBuffer struct {
 	maxCellTimestamp  int64
 	deletionCount     atomic.Uint64
 	deletionTimestamp int64
+	// lastDeletionTimestamp is that of the last record with a deletion, and deletionTimestamp that of the first.
+	lastDeletionTimestamp int64
 	// measuredCount is deletionCount at the last measurement. It belongs to the scheduler.
 	measuredCount uint64
 	// hiddenBytes is what the deletions hid of the files at the last measurement.

@@ -49,6 +49,26 @@ var ingestionMutants = []mutant{
 		"frontend/bulk", "ResumedBulkImport",
 	},
 	{
+		"ingestion: a bulk import does not resume over a deletion",
+		"frontend/bulk/resume_check.go", "current.LastDeletionTimestamp > begun.Timestamp", "false",
+		"frontend/bulk", "ResumeUndoesNoDeletion",
+	},
+	{
+		"ingestion: a bulk import does not resume under a future cell",
+		"frontend/bulk/resume_check.go", "return b.Timestamp + 1, b.MaxStoredTimestamp", "return b.Timestamp + 1, b.Timestamp",
+		"frontend/bulk", "ResumeRefusesVersion",
+	},
+	{
+		"ingestion: a bulk import does not start over without its checkpoint",
+		"frontend/bulk/unfinished_import.go", "run == nil || run.RunId == saved.RunID", "true",
+		"frontend/bulk", "WithoutItsCheckpoint",
+	},
+	{
+		"ingestion: a merge keeps the time of the last deletion",
+		"storage/region/manifest_split.go", "max(left.LastDeletionTimestamp, right.LastDeletionTimestamp)", "left.LastDeletionTimestamp",
+		"frontend/bulk", "ResumeUndoesNoDeletion",
+	},
+	{
 		"ingestion: a schema change aborts it",
 		"storage/region/ingest.go", "r.manifest.Schema.Version != i.schema.Version ||", "",
 		"server", "EndedUploadNeverCommits",
