@@ -6,14 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 )
 
 // ApplyChanges repeats changes on the table, with their timestamps and in order for each row. A
-// ChangeFamilies alters the whole table. Applying a batch again, before any later one, has no
+// ChangeFamilies alters the whole table, unless the consumer of another part of the feed has applied
+// a later one; see [ChangeCursor.Clip]. Applying a batch again, before any later one, has no
 // further effect, but readers may see an earlier state of a row meanwhile. After an error that
 // matches [ErrOutcomeUnknown], a delayed write may still overwrite later ones. After any other
 // error, no change has applied.
@@ -33,7 +33,7 @@ func (t *Table) ApplyChanges(ctx context.Context, changes []Change) error {
 		case applied.Kind == ChangeDeleteRange:
 			err = t.DeleteRange(ctx, applied.Keys)
 		case applied.Kind == ChangeFamilies:
-			schemaVersion, err = applied.SchemaVersion, t.replaceFamilies(ctx, applied.Families)
+			schemaVersion, err = applied.SchemaVersion, t.replaceFamilies(ctx, applied)
 		default:
 			err = fmt.Errorf("change %d has unknown kind=%q: %w", index, applied.Kind, ErrInvalid)
 		}
@@ -107,25 +107,4 @@ func (c *Change) measureCells() (sizeBytes int) {
 		sizeBytes += len(cell.Family) + len(cell.Qualifier) + len(cell.Value)
 	}
 	return sizeBytes
-}
-
-func (t *Table) replaceFamilies(ctx context.Context, families []Family) error {
-	info, err := t.Describe(ctx)
-	if err != nil {
-		return err
-	}
-	if slices.Equal(info.Families, families) {
-		// This waits for the regions after an interrupted alteration, which a caller without the right has not made.
-		if err := t.Alter(ctx, TableChange{}); !errors.Is(err, ErrPermissionDenied) {
-			return err
-		}
-		return nil
-	}
-	alteration := TableChange{SetFamilies: families}
-	for _, existing := range info.Families {
-		if !slices.ContainsFunc(families, func(family Family) bool { return family.Name == existing.Name }) {
-			alteration.DropFamilies = append(alteration.DropFamilies, existing.Name)
-		}
-	}
-	return t.Alter(ctx, alteration)
 }

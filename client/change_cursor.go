@@ -48,6 +48,8 @@ func (c ChangeCursor) GetWatermark() int64 {
 }
 
 // Clip returns the part of the cursor in keys. Consumers can read disjoint parts independently.
+// If they apply them to one table, that has the families of the consumer which is furthest ahead. One that
+// lags behind the drop of a family gets an error from [Table.ApplyChanges] if that family is added again.
 func (c ChangeCursor) Clip(keys Range) ChangeCursor {
 	clipped := ChangeCursor{ClusterID: c.ClusterID, TableID: c.TableID}
 	for _, position := range c.Positions {

@@ -304,6 +304,11 @@ func (f *changeFeed) readRound(ctx context.Context) (*ChangeBatch, error) {
 		}
 	}
 	batch.Cursor, f.lastChangeCount = f.getCursor(), len(batch.Changes)
+	for index := range batch.Changes {
+		if next := &batch.Changes[index]; next.Kind == ChangeFamilies {
+			next.feedPart = newFeedPart(batch.Cursor, next.SchemaVersion)
+		}
+	}
 	return batch, nil
 }
 
