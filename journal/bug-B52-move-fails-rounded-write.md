@@ -1,6 +1,6 @@
 # B52: a move made Bigtable writes fail with `InvalidArgument`
 
-Status: open. The reported case is fixed. `TestMergeFailsNoRoundedWrite` shows the limit below, and is expected to fail. No fix of it was tried.
+Status: limit. Since [L2015](bug-L2015-slow-clock-hides-write.md), every current write below a visible server timestamp is refused, also within one millisecond. The region receives the same call from a caller whose write was delayed and from one whose clock is behind, and accepting the second loses a write. The mark remains, so that a new owner's first native writes wait and fail no later write. The rest of this entry describes release 0.6.0.
 
 **Found by** an independent model tester, review of the gateway's fixes. The fix of [L35](bug-L35-rounding-hides-write.md) caused it, so no release has it.
 

@@ -96,6 +96,7 @@ var (
 	ReplaceFinerVersions = functions.ReplaceFinerVersions
 	// RoundToMilliseconds makes the increments and appends added so far round their timestamps
 	// down to a millisecond, unless the column has a later version. They then hide no later
-	// write of a caller whose clock has that resolution.
+	// write of a caller whose clock has that resolution. A set at a time that is current, by the clock of
+	// this process or of the cluster, is refused if a version with a server timestamp would hide it.
 	RoundToMilliseconds = functions.RoundToMilliseconds
 )

@@ -5,12 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
-func TestConcurrentNativeWriteFailsNoRoundedWriteAcrossOwners(t *testing.T) {
+func TestNativeWriteAtANewOwnerFailsNoLaterRoundedWrite(t *testing.T) {
 	for name, changeOwner := range map[string]func(*fixture) error{
 		"move":     func(f *fixture) error { return f.native.MoveRegion(f.t.Context(), []byte("k1"), "") },
 		"split":    func(f *fixture) error { return f.native.SplitRegion(f.t.Context(), []byte("k5")) },
@@ -21,7 +18,7 @@ func TestConcurrentNativeWriteFailsNoRoundedWriteAcrossOwners(t *testing.T) {
 				f.useMicroseconds()
 				require.NoError(t, f.mutateRow(t.Context(), "k1", formatSetNow("first")))
 				sleepIntoNextMillisecond()
-				write := formatSetNow("concurrent")
+				write := formatSetNow("hidden")
 				require.NoError(t, f.setNatively("k1", "previous owner"))
 				require.NoError(t, changeOwner(f))
 				require.NoError(t, f.setNatively("k0", "updates the route"))
@@ -30,7 +27,7 @@ func TestConcurrentNativeWriteFailsNoRoundedWriteAcrossOwners(t *testing.T) {
 				require.NoError(t, f.setNatively("k2", "new owner"))
 				require.NoError(t, f.mutateRow(t.Context(), "k2", formatSetNow("later")))
 				require.Equal(t, "later", f.readNewestValue("k2"))
-				require.NoError(t, f.mutateRow(t.Context(), "k1", write))
+				requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k1", write)) // A slow clock sends the same call.
 			})
 		})
 	}
@@ -46,29 +43,25 @@ func TestUnheldTimestampOfAMergedRegionHidesNoRoundedWrite(t *testing.T) {
 		require.NoError(t, f.setNatively("k7", "earlier"))
 		write := formatSetNow("later")
 		require.NoError(t, f.native.MergeRegion(t.Context(), []byte("k1")))
-		requireStatus(t, codes.InvalidArgument, "same millisecond", f.mutateRow(t.Context(), "k7", write))
+		requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k7", write))
 
 		require.NoError(t, f.native.CompactRegion(t.Context(), []byte("k1")))
 		require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), ""))
-		requireStatus(t, codes.InvalidArgument, "same millisecond", f.mutateRow(t.Context(), "k7", write))
+		requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k7", write))
 	})
 }
 
-func TestMergeFailsNoRoundedWrite(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestNativeWriteAfterAMergeFailsNoLaterRoundedWrite(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.useMicroseconds()
 		require.NoError(t, f.native.SplitRegion(t.Context(), []byte("k5")))
-		require.NoError(t, f.setNatively("k8", "updates the route"))
-		for _, key := range []string{"k1", "k7"} { // Both regions then hold native writes.
-			require.NoError(t, f.mutateRow(t.Context(), key, formatSetNow("first")))
-		}
-		sleepIntoNextMillisecond()
-		write := formatSetNow("concurrent")
-		require.NoError(t, f.setNatively("k1", "native"))
+		require.NoError(t, f.mutateRow(t.Context(), "k7", formatSetNow("first")))
 		require.NoError(t, f.native.MergeRegion(t.Context(), []byte("k1")))
-		err := f.mutateRow(t.Context(), "k1", write)
-		openbug.RequireCorrect(t, status.Code(err) != codes.InvalidArgument, "the write failed after the merge: %v", err)
-		require.NoError(t, err)
+		require.NoError(t, f.setNatively("k8", "updates the route"))
+		f.readValues(t, "")
+		sleepIntoNextMillisecond()
+		require.NoError(t, f.setNatively("k1", "native"))
+		require.NoError(t, f.mutateRow(t.Context(), "k1", formatSetNow("later")))
+		require.Equal(t, "later", f.readNewestValue("k1"))
 	})
 }

@@ -102,7 +102,7 @@ func TestNativeServerTimestampHidesNoWriteOfANewRoundingCaller(t *testing.T) {
 		ctx, write := t.Context(), formatSetNow("later")
 		require.NoError(t, f.mutateRow(ctx, "k0", write), "the column has no version")
 		require.NoError(t, f.mutateRow(ctx, "k2", deleteText+write), "the mutation deletes the version")
-		requireStatus(t, codes.InvalidArgument, "same millisecond", f.mutateRow(ctx, "k1", write))
+		requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(ctx, "k1", write))
 		require.Equal(t, []string{"later", "earlier", "later"}, f.readValues(t, ""))
 
 		lower := client.NewMutation([]byte("k1")).AllowExpiredCells().SetAt("a", "q", time.Now().UnixMilli()*1000, []byte("lower"))
@@ -120,7 +120,7 @@ func TestServerTimestampOfAPreviousOwnerHidesNoRoundedWrite(t *testing.T) {
 		require.NoError(t, f.setNatively("k1", "earlier"))
 		write := formatSetNow("later")
 		require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), ""))
-		requireStatus(t, codes.InvalidArgument, "same millisecond", f.mutateRow(t.Context(), "k1", write))
+		requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k1", write))
 	})
 }
 

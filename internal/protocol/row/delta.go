@@ -57,19 +57,37 @@ func (d *Delta) AppendCells(cells []Cell) ([]Cell, error) {
 }
 
 // Append appends a self-contained encoding of a delta without Fragments.
-func (d *Delta) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(d.AppendRecord(bytesutil.Grow(buffer, d.GetSize())), uint64(d.Flags))
+func (d *Delta) Append(buffer []byte) []byte { return d.AppendWithOrigin(buffer, false) }
+
+// clientTimestampsFlag is encoded above the bits of Flags, where Decode ignores it.
+const clientTimestampsFlag = 1 << 8
+
+// AppendWithOrigin is Append that also encodes whether a client has dated each cell.
+func (d *Delta) AppendWithOrigin(buffer []byte, hasClientTimestamps bool) []byte {
+	flags := uint64(d.Flags)
+	if hasClientTimestamps {
+		flags |= clientTimestampsFlag
+	}
+	buffer = binary.AppendUvarint(d.AppendRecord(bytesutil.Grow(buffer, d.GetSize())), flags)
 	return AppendBytes(AppendBytes(buffer, d.Layout), d.Tombstones)
 }
 
 // Decode reads a delta from the start of input and returns the rest.
 func (d *Delta) Decode(input []byte) ([]byte, error) {
+	rest, _, err := d.DecodeWithOrigin(input)
+	return rest, err
+}
+
+// DecodeWithOrigin is the inverse of AppendWithOrigin.
+func (d *Delta) DecodeWithOrigin(input []byte) (rest []byte, hasClientTimestamps bool, err error) {
 	decoder := Decoder{input: input, offset: d.DecodeRecord(input)}
 	if decoder.offset == 0 {
 		decoder.markTruncated()
 	}
-	d.Flags, d.Layout, d.Tombstones = Flags(decoder.ReadUvarint()), decoder.ReadBytes(), decoder.ReadBytes()
-	return decoder.GetRest("row delta")
+	flags := decoder.ReadUvarint()
+	d.Flags, d.Layout, d.Tombstones = Flags(flags), decoder.ReadBytes(), decoder.ReadBytes()
+	rest, err = decoder.GetRest("row delta")
+	return rest, flags&clientTimestampsFlag != 0, err
 }
 
 // GetSize returns the sum of the lengths of the delta's fields.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
@@ -144,9 +145,27 @@ const (
 	// a whole millisecond then replaces the newest version within that millisecond.
 	ReplacesFinerVersions
 	_ // reserved
+	// HasCurrentTimestamp says that the highest explicit timestamp is within MaxCallerDelay of the sender's own clock.
+	HasCurrentTimestamp
 
 	mutationFlagsShift = 8
 )
+
+// MaxCallerDelay is how far from the current time a timestamp still counts as a reading of its caller's clock.
+const MaxCallerDelay = 10 * time.Second
+
+// GetMaxExplicitTimestamp returns ServerTimestamp if no operation of either list has an explicit one.
+func (m *Mutation) GetMaxExplicitTimestamp() int64 {
+	maxTimestamp := ServerTimestamp
+	for _, operations := range [...][]Operation{m.Operations, m.ElseOperations} {
+		for index := range operations {
+			if operation := &operations[index]; operation.HasExplicitTimestamp() {
+				maxTimestamp = max(maxTimestamp, operation.Timestamp)
+			}
+		}
+	}
+	return maxTimestamp
+}
 
 // Result is the outcome of a mutation.
 type Result struct {

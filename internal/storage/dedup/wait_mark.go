@@ -33,14 +33,6 @@ func (r Result) AppendWaitMark(timestamp int64) (_ Result, isMarked bool) {
 	return binary.BigEndian.AppendUint64(marked, uint64(max(timestamp, 1))), true
 }
 
-// RaiseWaitMark returns the entry with a wait mark of at least timestamp, if it has one.
-func (e Entry) RaiseWaitMark(timestamp int64) Entry {
-	if unmarked, markedTimestamp := e.result.cutWaitMark(); markedTimestamp != 0 {
-		e.result, _ = unmarked.AppendWaitMark(max(timestamp, markedTimestamp))
-	}
-	return e
-}
-
 // GetWaitMark returns the highest timestamp of a remembered wait mark, or zero if there is none.
 func (t *Table) GetWaitMark() (timestamp int64) {
 	for _, bucket := range t.buckets {

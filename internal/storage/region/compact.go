@@ -171,7 +171,7 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 		if files := next.set.manifest.Files; isMarkedForErasure(files) || hasOverdueResults(files[inputs.Start+index], clusterTime) {
 			addRequest = func(entry dedup.Entry) { addEntry(entry.EraseResultData()) }
 		}
-		if err := input.readRequestIDs(horizon.GetStorageFloor(), input.raiseCoalescedMarks(j.keys, next.set.manifest, addRequest)); err != nil {
+		if err := input.readRequestIDs(horizon.GetStorageFloor(), addRequest); err != nil {
 			return nil, err
 		}
 	}

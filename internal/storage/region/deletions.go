@@ -20,17 +20,20 @@ const (
 )
 
 // trackRecordEffects tells later writes, the scheduler and the next flush what a record does to the buffer.
-func (b *writeBuffer) trackRecordEffects(applied *record) {
+// It returns the highest timestamp of the record's cells, or row.ServerTimestamp if it has none.
+func (b *writeBuffer) trackRecordEffects(applied *record) (maxCellTimestamp int64) {
+	maxCellTimestamp = row.ServerTimestamp
 	delta, isDelta := &applied.delta, applied.kind == recordDelta
 	if isDelta && delta.HasCells() {
-		b.hasCells, b.maxCellTimestamp = true, max(b.maxCellTimestamp, delta.MinTimestamp)
+		b.hasCells, maxCellTimestamp = true, delta.MinTimestamp
 	}
 	if isDelta && delta.Flags&row.MultiTimestamp != 0 {
 		var cells row.CellReader
 		for cells.Reset(&delta.Row); cells.Next(); {
-			b.maxCellTimestamp = max(b.maxCellTimestamp, cells.Cell.Timestamp)
+			maxCellTimestamp = max(maxCellTimestamp, cells.Cell.Timestamp)
 		}
 	}
+	b.maxCellTimestamp = max(b.maxCellTimestamp, maxCellTimestamp)
 	deletesCells := isDelta && (delta.Flags&row.Complete != 0 || len(delta.Tombstones) > 0)
 	if deletesCells {
 		b.deletedKeys.addDeletion(delta)
@@ -39,6 +42,7 @@ func (b *writeBuffer) trackRecordEffects(applied *record) {
 		b.deletionCount.Add(1)
 		b.deletionTimestamp, b.lastDeletionTimestamp = cmp.Or(b.deletionTimestamp, applied.Timestamp), applied.Timestamp
 	}
+	return maxCellTimestamp
 }
 
 // startMeasurement finds out how much the unflushed deletions of a region hide. One small log

@@ -43,7 +43,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	}
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
-	horizon, durable := r.requestIDs.Horizon, r.durable.GetTime()
+	horizon, durable, serverTimestampBound := r.requestIDs.Horizon, r.durable.GetTime(), r.getServerTimestampBound()
 	manifest, err := r.manifest, errors.Join(r.state.checkCommittable(), ctx.Err())
 	r.mutex.Unlock()
 	if err != nil {
@@ -54,6 +54,10 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	manifest.OpenClaims = nil
 	manifest.ExpiryLimit = durable.RaiseExpiryLimit(manifest).ExpiryLimit
 	committed.update(manifest)
+	if committed.setsClock { // An ingestion, a restore or a repair dates cells without a record.
+		serverTimestampBound = manifest.TimestampMark
+	}
+	storeServerTimestampBound(manifest, serverTimestampBound)
 	if waitDuration := r.updateChangeLog(manifest, &committed); waitDuration > 0 {
 		clock.Sleep(r.lifetime, waitDuration)
 	}
@@ -88,6 +92,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	r.replaceSources(manifest, set.active, frozen, written.openFiles...)
 	if committed.setsClock {
 		r.clock.AdoptManifest(manifest)
+		r.maxServerTimestamp = 0
 		set.active.lastTimestamp = r.clock.GetLastTime().Timestamp
 		r.durable.PublishTime(r.clock.GetLastTime())
 	}

@@ -77,6 +77,7 @@ func CoalesceManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	coalesced.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
 	coalesced.TimestampMark = max(left.TimestampMark, right.TimestampMark)
 	coalesced.LastDeletionTimestamp = max(left.LastDeletionTimestamp, right.LastDeletionTimestamp)
+	storeServerTimestampBound(coalesced, max(getServerTimestampBound(left), getServerTimestampBound(right)))
 	coalesced.ClockRepairMark = max(left.ClockRepairMark, right.ClockRepairMark)
 	horizon := dedup.GetHorizon(coalesced)
 	horizon.AddHorizon(dedup.GetHorizon(right))

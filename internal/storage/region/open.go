@@ -106,7 +106,7 @@ func (r *Region) loadRequests(files []*file) error {
 	horizon := dedup.GetHorizon(r.manifest)
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	for _, listed := range files {
-		err := listed.readRequestIDs(horizon.GetStorageFloor(), listed.raiseCoalescedMarks(r.keys, r.manifest, horizon.SkipForgotten(clusterTime, r.requestIDs.AddEntry)))
+		err := listed.readRequestIDs(horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, r.requestIDs.AddEntry))
 		if errors.Is(err, storedfile.ErrNoIntactCopy) {
 			// No copy has the ids, so their retries are refused. The region's other blocks stay readable.
 			r.engine.config.Logger.Warn("the request ids of a file are lost", "region", r.id, "error", err)

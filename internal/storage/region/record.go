@@ -37,6 +37,8 @@ type record struct {
 	delta  row.Delta
 	keys   row.Range
 	change changelog.Stamp
+	// hasClientTimestamps is set if a client has dated each cell of delta, and one of them with a current time.
+	hasClientTimestamps bool
 	// deletionCheck is an encoded change.DeletionCheck.
 	deletionCheck []byte
 	// body is the encoding of delta, or of keys and deletionCheck. appendEncoding and decodePayload set it.
@@ -59,7 +61,7 @@ func (r *record) appendEncoding(buffer []byte) []byte {
 	bodyOffset := len(buffer)
 	switch r.kind {
 	case recordDelta:
-		buffer = r.delta.Append(buffer)
+		buffer = r.delta.AppendWithOrigin(buffer, r.hasClientTimestamps)
 	case recordDeleteRange:
 		buffer = append(r.keys.Append(buffer), r.deletionCheck...)
 	}
@@ -93,7 +95,7 @@ func (r *record) decodePayload(payload []byte) error {
 	case kind > uint64(recordDeleteRange):
 		return fmt.Errorf("log record has unknown kind=%d: %w", kind, row.ErrMalformed)
 	case r.kind == recordDelta:
-		rest, err = r.delta.Decode(rest)
+		rest, r.hasClientTimestamps, err = r.delta.DecodeWithOrigin(rest)
 		if err == nil {
 			err = row.ValidateKey(r.delta.Key)
 		}

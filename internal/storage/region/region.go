@@ -78,6 +78,8 @@ type Region struct {
 	milliseconds millisecondState
 	requestIDs   dedup.Table
 	changeClock  changelog.Clock
+	// maxServerTimestamp is the part of getServerTimestampBound for the records.
+	maxServerTimestamp int64
 	// commitWait is how long a new record stays pending; see updateClockError.
 	commitWait time.Duration
 	// sourceClock is that of the table's pb.Follower.
@@ -121,7 +123,7 @@ func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit Mani
 	}
 	r.replaceSources(manifest, set.active, set.frozen)
 	r.inheritedFlushTime = time.Now().Add(minInheritedFlushDelay + rand.N(2*minInheritedFlushDelay))
-	r.milliseconds.inheritWaitMark(r.requestIDs.GetWaitMark(), r.clock.GetLastTime().Timestamp)
+	r.milliseconds.hasRoundingCaller = r.requestIDs.GetWaitMark() != 0
 	r.epoch, r.log, r.commit, r.state = epoch, log, commit, stateWritable
 	return nil
 }

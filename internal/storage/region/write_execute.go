@@ -103,8 +103,9 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if err := checkTimestamps(set.schema, executed.mutation, &now); err != nil {
 		return err
 	}
-	needsRead := r.milliseconds.needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||
-		resolve.MayFollowFutureVersion(executed.mutation, now.CellTimestamp, set.getMaxCellTimestamp())
+	built.hasClientTimestamps = hasCurrentClientTimestamps(executed.mutation, &now)
+	needsRead := needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||
+		resolve.MayFollowFutureVersion(executed.mutation, now.CellTimestamp, set.getMaxCellTimestamp()) || r.getCheckedTimes(executed.mutation, &now).End != 0
 	if needsRead {
 		resolved := executed.resolution
 		if resolved == nil {
@@ -183,7 +184,9 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	case recordDeleteRange:
 		active.table.DeleteRange(applied.keys, applied.Timestamp)
 	}
-	active.trackRecordEffects(applied)
+	if maxCellTimestamp := active.trackRecordEffects(applied); maxCellTimestamp != row.ServerTimestamp {
+		r.trackTimestampOrigin(applied, maxCellTimestamp)
+	}
 	if applied.change.Time != 0 {
 		r.changeClock.RecordStamp(applied.change)
 		active.addChange(applied)

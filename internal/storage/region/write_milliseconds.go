@@ -10,40 +10,22 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
-const (
-	microsecondsPerMillisecond = int64(time.Millisecond / time.Microsecond)
-	// A timestamp within maxCallerDelay of cluster time may come from its caller's clock.
-	maxCallerDelay = 10_000 * microsecondsPerMillisecond
-)
+const microsecondsPerMillisecond = int64(time.Millisecond / time.Microsecond)
 
-// millisecondState keeps a server timestamp in microseconds from hiding a later write
+// millisecondState keeps a server timestamp in microseconds from causing the refusal of a later write
 // whose caller rounds its clock down to milliseconds. The region's mutex guards it.
 type millisecondState struct {
 	// hasRoundingCaller is set once a caller of the Bigtable API has written the current time in whole milliseconds.
 	hasRoundingCaller bool
-	// maxEarlyTimestamp bounds the server timestamps that were written before that, or by an earlier
-	// owner without a wait mark. They may have been visible before the end of their millisecond.
-	maxEarlyTimestamp int64
 	// markedInterval is the number of the waitMarkInterval of the latest wait mark.
 	markedInterval int64
 }
 
-// getEarlyTimes returns the argument of resolve.MayBeHidden for the operations of mutation.
-func (m *millisecondState) getEarlyTimes(mutation *row.Mutation, now regionclock.WriteTime) row.TimeRange {
-	start := now.ClusterTime - maxCallerDelay
-	if now.Granularity > 1 || mutation.Flags&row.HasRoundingCaller == 0 || m.maxEarlyTimestamp <= start {
-		return row.TimeRange{}
-	}
-	return row.TimeRange{Start: start, End: m.maxEarlyTimestamp + 1}
-}
-
 // needsNewestVersions reports whether mutation has a rounded timestamp that a version could hide.
 // A caller whose clock is ahead may have written a version of this millisecond at any earlier time.
-func (m *millisecondState) needsNewestVersions(mutation *row.Mutation, now regionclock.WriteTime) bool {
-	times := m.getEarlyTimes(mutation, now)
+func needsNewestVersions(mutation *row.Mutation, now regionclock.WriteTime) bool {
 	return now.Granularity <= 1 && slices.ContainsFunc(mutation.Operations, func(operation row.Operation) bool {
-		return resolve.IsRoundedSet(operation) || times.End != 0 && resolve.MayBeHidden(&operation, times) ||
-			mutation.Flags&row.ReplacesFinerVersions != 0 && resolve.IsMillisecondSet(&operation)
+		return resolve.IsRoundedSet(operation) || mutation.Flags&row.ReplacesFinerVersions != 0 && resolve.IsMillisecondSet(&operation)
 	})
 }
 
@@ -53,7 +35,7 @@ func (m *millisecondState) observeCaller(mutation *row.Mutation, now regionclock
 		for index := 0; index < len(operations) && !m.hasRoundingCaller; index++ {
 			operation := &operations[index]
 			m.hasRoundingCaller = operation.Kind == row.SetCell && !operation.RefusesExpired && operation.Timestamp%microsecondsPerMillisecond == 0 &&
-				max(operation.Timestamp-now.ClusterTime, now.ClusterTime-operation.Timestamp) < maxCallerDelay
+				max(operation.Timestamp-now.ClusterTime, now.ClusterTime-operation.Timestamp) < row.MaxCallerDelay.Microseconds()
 		}
 	}
 }
@@ -71,10 +53,7 @@ func (m *millisecondState) observeWrite(executed *write, operations []row.Operat
 	for index := range operations {
 		operation := &operations[index]
 		if operation.Kind == row.SetCell && operation.GetTimestamp(now.CellTimestamp) == now.CellTimestamp {
-			if mustWait = m.hasRoundingCaller || operation.RoundsTimestamp; !mustWait {
-				m.maxEarlyTimestamp = now.CellTimestamp
-			}
-			return mustWait
+			return m.hasRoundingCaller || operation.RoundsTimestamp
 		}
 	}
 	return false

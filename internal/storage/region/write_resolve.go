@@ -30,12 +30,13 @@ type resolverInput struct {
 	// now is after every write in set.
 	now                regionclock.WriteTime
 	maxStoredTimestamp int64
-	milliseconds       millisecondState
+	checkedTimes       row.TimeRange
+	tableID            uint64
 }
 
 // getResolverInput requires the mutex.
-func (r *Region) getResolverInput(set *sourceSet, now regionclock.WriteTime) resolverInput {
-	return resolverInput{set, now, set.getMaxCellTimestamp(), r.milliseconds}
+func (r *Region) getResolverInput(set *sourceSet, now regionclock.WriteTime, mutation *row.Mutation) resolverInput {
+	return resolverInput{set, now, set.getMaxCellTimestamp(), r.getCheckedTimes(mutation, &now), r.tableID}
 }
 
 func (e *Engine) resolveMutation(input resolverInput, key []byte, mutation *row.Mutation, memory *admission.Reservation, mayBlock bool) (*resolution, error) {
@@ -58,15 +59,22 @@ func (e *Engine) resolveMutation(input resolverInput, key []byte, mutation *row.
 		}
 		return current, err
 	}}
+	readCellsAbove := func(timestamp int64, selection *row.Selection) (*row.Row, error) {
+		prepareQuery(selection)
+		scratch.omitFilesUpTo(set, timestamp)
+		return scratch.readRow(key)
+	}
 	if resolve.MayFollowFutureVersion(mutation, now.CellTimestamp, input.maxStoredTimestamp) {
-		readers.ReadFutureCells = func(selection *row.Selection) (*row.Row, error) {
-			prepareQuery(selection)
-			scratch.omitFilesUpTo(set, now.CellTimestamp)
-			return scratch.readRow(key)
+		readers.ReadFutureCells = func(selection *row.Selection) (*row.Row, error) { return readCellsAbove(now.CellTimestamp, selection) }
+	}
+	if input.checkedTimes.End != 0 {
+		readers.ReadCheckedCells = func(selection *row.Selection) (*row.Row, error) {
+			return readCellsAbove(input.checkedTimes.Start, selection)
 		}
+		readers.HasClientTimestamp = func(cell *row.Cell) bool { return e.clientCells.containsCell(input.tableID, key, cell) }
 	}
 	times := resolve.Times{CellTimestamp: now.CellTimestamp, Granularity: now.Granularity, ExpiryTime: expiryTime, MinRoundedTimestamp: now.MinRoundedTimestamp}
-	times.EarlyTimes = input.milliseconds.getEarlyTimes(mutation, now)
+	times.CheckedTimes = input.checkedTimes
 	outcome, err := resolve.EvaluateMutation(mutation, set.schema, times, memory, readers)
 	switch {
 	case err != nil:
@@ -94,7 +102,7 @@ func getFirstExpiryTime(schema *pb.Schema, selection *row.Selection, selected *r
 // resolveWithMutex returns ErrWouldBlock if the row is large or needs a file.
 func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now regionclock.WriteTime, executed *write) (*resolution, error) {
 	scratch.allowance = admission.NewAllowance(admission.MaxSmallBytes)
-	resolved, err := r.engine.resolveMutation(r.getResolverInput(set, now), executed.key, executed.mutation, &scratch.allowance, false)
+	resolved, err := r.engine.resolveMutation(r.getResolverInput(set, now, executed.mutation), executed.key, executed.mutation, &scratch.allowance, false)
 	if errors.Is(err, admission.ErrExhausted) {
 		return nil, ErrWouldBlock
 	}
@@ -106,7 +114,7 @@ func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now reg
 func (r *Region) resolveWithoutMutex(deferred *write) error {
 	set, _ := r.acquireSources()
 	defer set.releaseReference()
-	input, previousTime := r.getResolverInput(set, r.clock.GetWriteTime()), r.clock.GetLastTime()
+	input, previousTime := r.getResolverInput(set, r.clock.GetWriteTime(), deferred.mutation), r.clock.GetLastTime()
 	r.mutex.Unlock()
 	var resolved *resolution
 	deferred.memory.Release()

@@ -42,8 +42,8 @@ type Times struct {
 	ExpiryTime int64
 	// MinRoundedTimestamp is the least to which CellTimestamp may be rounded down.
 	MinRoundedTimestamp int64
-	// EarlyTimes is as for MayBeHidden.
-	EarlyTimes row.TimeRange
+	// CheckedTimes is as for MayBeHidden.
+	CheckedTimes row.TimeRange
 }
 
 // Outcome is an evaluated mutation.
@@ -62,6 +62,10 @@ type Readers struct {
 	ReadRow RowReader
 	// ReadFutureCells may omit the cells up to Times.CellTimestamp. It is nil unless MayFollowFutureVersion.
 	ReadFutureCells RowReader
+	// ReadCheckedCells may omit the cells up to the start of Times.CheckedTimes. HasClientTimestamp reports
+	// whether a client is known to have dated one of its cells. Both are nil if that range is zero.
+	ReadCheckedCells   RowReader
+	HasClientTimestamp func(*row.Cell) bool
 }
 
 // EvaluateMutation reads the cells on which mutation depends, and charges their copies
@@ -106,7 +110,7 @@ func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memo
 			return Outcome{}, err
 		}
 	}
-	if rejection, err := findHiddenSet(operations, now.EarlyTimes, readRow); rejection != nil || err != nil {
+	if rejection, err := findHiddenSet(operations, now.CheckedTimes, readers); rejection != nil || err != nil {
 		return Outcome{Rejection: rejection}, err
 	}
 	if state.setTimestamp, err = chooseSetTimestamp(operations, schema, now, readRow); err != nil {

@@ -1,7 +1,6 @@
 package resolve
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -93,41 +92,4 @@ func adoptFinerTimestamps(operations []row.Operation, readRow RowReader) ([]row.
 			operations[index].Timestamp = max(operations[index].Timestamp, cell.Timestamp)
 		}
 	})
-}
-
-// MayBeHidden reports whether operation sets a cell at a whole millisecond within earlyTimes. Those are the
-// times whose server timestamps may have been visible before their millisecond ended. The zero range has none.
-func MayBeHidden(operation *row.Operation, earlyTimes row.TimeRange) bool {
-	return IsMillisecondSet(operation) && operation.Timestamp >= earlyTimes.Start && operation.Timestamp < earlyTimes.End
-}
-
-// findHiddenSet rejects an operation with MayBeHidden whose column has a newest version later in its millisecond.
-// Its caller may have read its clock after that version's write, or chosen the lower timestamp, so no outcome suits both.
-func findHiddenSet(operations []row.Operation, earlyTimes row.TimeRange, readRow RowReader) (rejection, err error) {
-	if earlyTimes.End == 0 {
-		return nil, nil
-	}
-	var columns []row.Column
-	timestamps, deletedColumns, deletedFamilies := map[[2]string]int64{}, map[[2]string]bool{}, map[string]bool{}
-	for index := range operations {
-		operation := &operations[index]
-		switch name := [2]string{string(operation.Family), string(operation.Qualifier)}; {
-		case operation.Kind == row.DeleteRow:
-			return nil, nil
-		case operation.Kind == row.DeleteFamily:
-			deletedFamilies[name[0]] = true
-		case operation.Kind == row.DeleteColumn && operation.TimeRange.IsUnbounded():
-			deletedColumns[name] = true
-		case MayBeHidden(operation, earlyTimes):
-			columns, timestamps[name] = append(columns, operation.GetColumn()), max(timestamps[name], operation.Timestamp)
-		}
-	}
-	err = visitNewestCells(columns, readRow, func(cell row.Cell) {
-		name, rounded := [2]string{string(cell.Family), string(cell.Qualifier)}, row.RoundDown(cell.Timestamp, time.Millisecond.Microseconds())
-		if timestamps[name] == rounded && cell.Timestamp > rounded && cell.Timestamp < earlyTimes.End && !deletedColumns[name] && !deletedFamilies[name[0]] {
-			rejection = fmt.Errorf("a cell of column %s:%q with timestamp=%d would be hidden by the version with timestamp=%d of the same millisecond; write it again with the current time",
-				cell.Family, cell.Qualifier, rounded, cell.Timestamp)
-		}
-	})
-	return rejection, err
 }

@@ -4,6 +4,21 @@ func init() { mutants = append(mutants, bigtableMutants...) }
 
 var bigtableMutants = []mutant{
 	{
+		"a server timestamp hides no current write",
+		"storage/region/write_execute.go", "|| r.getCheckedTimes(executed.mutation, &now).End != 0", "",
+		"frontend/bigtable", "WriteFromASlowClock",
+	},
+	{
+		"a manifest keeps the bound of server timestamps",
+		"storage/region/server_timestamps.go", "return manifest.ServerTimestampBound\n", "return 0\n",
+		"frontend/bigtable", "OriginOfTimestamps",
+	},
+	{
+		"the clock of the gateway marks a current timestamp",
+		"storage/region/server_timestamps.go", "mutation.Flags&row.HasCurrentTimestamp != 0", "false",
+		"frontend/bigtable", "AfterAStepOfClusterTime",
+	},
+	{
 		"change stream: a token does not pass an unsent change with the same position",
 		"frontend/bigtable/change_token.go", "getChangePosition(unsent) == sent", "false",
 		"frontend/bigtable", "EveryTokenResumes",

@@ -20,7 +20,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a server timestamp is above every cell of a delta",
-		"storage/region/deletions.go", "max(b.maxCellTimestamp, cells.Cell.Timestamp)", "b.maxCellTimestamp",
+		"storage/region/deletions.go", "max(maxCellTimestamp, cells.Cell.Timestamp)", "maxCellTimestamp",
 		"storage/region", "ServerTimestampIsAboveAFutureCell",
 	},
 	{

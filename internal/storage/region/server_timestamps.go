@@ -1,0 +1,82 @@
+package region
+
+import (
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
+	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
+)
+
+// A Bigtable write of the current time is refused if a version with a server timestamp would hide it. A stored cell
+// does not show who has dated it. It counts as dated by the server unless it is above the region's bound of
+// server timestamps, or in the engine's clientCellCache. See journal/timestamp-origin.md.
+
+// getServerTimestampBound returns a timestamp above which the server has dated no cell of the files of manifest.
+func getServerTimestampBound(manifest *pb.Manifest) int64 {
+	if manifest.ServerTimestampBoundMark != manifest.TimestampMark {
+		return manifest.TimestampMark
+	}
+	return manifest.ServerTimestampBound
+}
+
+// storeServerTimestampBound must follow each change of the manifest's TimestampMark, or that is the bound.
+func storeServerTimestampBound(manifest *pb.Manifest, bound int64) {
+	manifest.ServerTimestampBound, manifest.ServerTimestampBoundMark = bound, manifest.TimestampMark
+}
+
+// getServerTimestampBound covers the files and the records. The caller holds the mutex.
+func (r *Region) getServerTimestampBound() int64 {
+	return max(r.maxServerTimestamp, getServerTimestampBound(r.manifest))
+}
+
+// trackTimestampOrigin follows each new or replayed record with cells, of which the highest has maxCellTimestamp.
+func (r *Region) trackTimestampOrigin(applied *record, maxCellTimestamp int64) {
+	if applied.hasClientTimestamps {
+		r.engine.clientCells.addCells(r.tableID, &applied.delta.Row)
+	} else {
+		// A higher cell has a client's timestamp, or follows a cell that has.
+		r.maxServerTimestamp = max(r.maxServerTimestamp, min(maxCellTimestamp, row.RoundUp(applied.Timestamp, microsecondsPerMillisecond)))
+	}
+}
+
+// getMinCurrentTimestamp returns the lowest explicit timestamp of mutation that may be a reading of its caller's clock.
+func getMinCurrentTimestamp(mutation *row.Mutation, now *regionclock.WriteTime) int64 {
+	currentTime := now.ClusterTime
+	if mutation.Flags&row.HasCurrentTimestamp != 0 {
+		currentTime = min(currentTime, mutation.GetMaxExplicitTimestamp())
+	}
+	return currentTime - row.MaxCallerDelay.Microseconds()
+}
+
+// hasCurrentClientTimestamps reports whether the caller has dated each cell that mutation writes, and one of them with a current time.
+func hasCurrentClientTimestamps(mutation *row.Mutation, now *regionclock.WriteTime) bool {
+	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
+		for index := range operations {
+			// A deletion of a time range writes the other versions again.
+			if operation := &operations[index]; !operation.HasExplicitTimestamp() && operation.Kind != row.DeleteRow && operation.Kind != row.DeleteFamily &&
+				(operation.Kind != row.DeleteColumn || !operation.TimeRange.IsUnbounded()) {
+				return false
+			}
+		}
+	}
+	return !now.IsReplay && mutation.GetMaxExplicitTimestamp() >= getMinCurrentTimestamp(mutation, now)
+}
+
+// getCheckedTimes returns the argument of resolve.MayBeHidden for mutation, or the zero range if no operation is in it. A
+// version that is not visible yet is concurrent with mutation, which can therefore precede it. The caller holds the mutex.
+func (r *Region) getCheckedTimes(mutation *row.Mutation, now *regionclock.WriteTime) row.TimeRange {
+	if mutation.Flags&row.HasRoundingCaller == 0 {
+		return row.TimeRange{}
+	}
+	visibleTimestamp := max(r.durable.GetReadPoint(), r.manifest.TimestampMark)
+	current := row.TimeRange{Start: getMinCurrentTimestamp(mutation, now), End: min(r.getServerTimestampBound(), visibleTimestamp)}
+	var checked row.TimeRange
+	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
+		for index := range operations {
+			if operation := &operations[index]; resolve.MayBeHidden(operation, current) && (checked.End == 0 || operation.Timestamp < checked.Start) {
+				checked = row.TimeRange{Start: operation.Timestamp, End: current.End}
+			}
+		}
+	}
+	return checked
+}
