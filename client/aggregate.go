@@ -126,7 +126,7 @@ func (a *aggregation) prepareRead(ctx context.Context) (*partitionedRead, error)
 	if a.keyTimes.IsUnbounded() && !a.usesSchema {
 		return &partitionedRead{table: a.table, selection: a.selection, method: rpc.MethodAggregate, appendRequest: a.appendRequest}, nil
 	}
-	query, err := a.table.selectKeyTimes(ctx, a.keyTimes)
+	table, query, err := a.table.selectKeyTimes(ctx, a.keyTimes)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (a *aggregation) prepareRead(ctx context.Context) (*partitionedRead, error)
 		return nil, err
 	}
 	plan.Query = &a.query
-	return a.table.newPlanRead(plan, a.selection)
+	return table.newPlanRead(plan, a.selection)
 }
 
 // yieldGroups adds the partial groups of adjacent pages, and yields the complete ones.

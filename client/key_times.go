@@ -14,24 +14,24 @@ import (
 // keyTimeBatchCount is the number of prefixes whose rows a scan requests together.
 const keyTimeBatchCount = 1000
 
-// selectKeyTimes returns a query for the rows whose keys have a time in times.
-func (t *Table) selectKeyTimes(ctx context.Context, times TimeRange) (*aggregate.Select, error) {
+// selectKeyTimes returns a query for the rows whose keys have a time in times, and a handle of the table whose schema it has.
+func (t *Table) selectKeyTimes(ctx context.Context, times TimeRange) (*Table, *aggregate.Select, error) {
 	info, err := t.DescribeLastKnown(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	tableSchema, err := schema.Decode(info.Attributes[schema.Attribute])
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case times.IsUnbounded() && tableSchema == nil:
-		return nil, fmt.Errorf("the table has no schema; set one with `regiondb table schema`: %w", ErrInvalid)
+		return nil, nil, fmt.Errorf("the table has no schema; set one with `regiondb table schema`: %w", ErrInvalid)
 	case times.IsUnbounded():
-		return &aggregate.Select{Schema: tableSchema}, nil
+		return t.withBoundTable(info.ID), &aggregate.Select{Schema: tableSchema}, nil
 	case tableSchema == nil || tableSchema.FindKeyTime() < 0:
-		return nil, fmt.Errorf("a range of key times needs a schema with a timestamptz in its key; set one with `regiondb table schema`: %w", ErrInvalid)
+		return nil, nil, fmt.Errorf("a range of key times needs a schema with a timestamptz in its key; set one with `regiondb table schema`: %w", ErrInvalid)
 	}
-	return &aggregate.Select{Schema: tableSchema, Filter: aggregate.NewTimeFilter(tableSchema.FindKeyTime(), row.TimeRange(times))}, nil
+	return t.withBoundTable(info.ID), &aggregate.Select{Schema: tableSchema, Filter: aggregate.NewTimeFilter(tableSchema.FindKeyTime(), row.TimeRange(times))}, nil
 }
 
 // keyTimeScan yields the rows of byte ranges whose keys a plan selects.
@@ -92,7 +92,7 @@ func (s *keyTimeScan) yieldRanges(ctx context.Context, ranges []Range) (mayConti
 
 // scanKeyTimes is Scan with KeyTimes. A skip scan finds the prefixes that have rows in that time, and MultiScan reads their ranges.
 func (t *Table) scanKeyTimes(ctx context.Context, keys Range, options ScanOptions, yield func(Row, error) bool) error {
-	query, err := t.selectKeyTimes(ctx, options.KeyTimes)
+	t, query, err := t.selectKeyTimes(ctx, options.KeyTimes)
 	if err != nil {
 		return err
 	}

@@ -34,3 +34,17 @@ func (extensions) BindTable(t *Table) {
 		t.binding.isFixed.Store(true)
 	}
 }
+
+// withBoundTable returns a handle that is bound to the table with tableID, unless t has a binding already.
+func (t *Table) withBoundTable(tableID uint64) *Table {
+	if t.binding != nil {
+		return t
+	}
+	bound := *t
+	bound.binding = new(tableBinding)
+	bound.binding.tableID.Store(tableID)
+	bound.binding.isFixed.Store(true)
+	return &bound
+}
+
+func (extensions) WithBoundTable(t *Table, tableID uint64) *Table { return t.withBoundTable(tableID) }

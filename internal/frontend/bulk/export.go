@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/pgzip"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 )
 
 // compressionBlockBytes bounds the memory of each goroutine that compresses.
@@ -41,6 +42,7 @@ func Export(ctx context.Context, table *client.Table, destination io.Writer, opt
 	if err != nil {
 		return err
 	}
+	table = extension.WithBoundTable(table, info.ID)
 	e := exporter{ExportOptions: options, ctx: ctx, families: info.Families, scanner: tableScanner{table: table, selection: options.Selection, keyTimes: options.KeyTimes}}
 	if e.typed, err = e.planTypedExport(info); err != nil {
 		return err

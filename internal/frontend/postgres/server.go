@@ -173,13 +173,13 @@ func (c *connection) getDatabase() *clientDatabase {
 	return opened
 }
 
-func (c *connection) FindSchema(ctx context.Context, tableName string, mustReload bool) (*schema.Schema, error) {
+func (c *connection) FindSchema(ctx context.Context, tableName string, mustReload bool) (*schema.Schema, uint64, error) {
 	return c.getDatabase().FindSchema(ctx, tableName, mustReload)
 }
 
 // SelectRows starts no scan while pages have overdrawn the memory.
-func (c *connection) SelectRows(ctx context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+func (c *connection) SelectRows(ctx context.Context, tableName string, tableID uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
 	c.reserveMemory(0)
 	query.ChargeMemory = c.chargePages
-	return c.getDatabase().SelectRows(ctx, tableName, query)
+	return c.getDatabase().SelectRows(ctx, tableName, tableID, query)
 }

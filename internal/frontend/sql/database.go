@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,9 +18,9 @@ import (
 // Database is where a session reads tables. Its errors are those of package client.
 type Database interface {
 	// FindSchema returns nil for a table without a schema. Unless mustReload, the result may be stale.
-	FindSchema(ctx context.Context, tableName string, mustReload bool) (*schema.Schema, error)
-	// SelectRows may reuse the slice of a row.
-	SelectRows(ctx context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error]
+	FindSchema(ctx context.Context, tableName string, mustReload bool) (_ *schema.Schema, tableID uint64, _ error)
+	// SelectRows may reuse the slice of a row. It fails if tableName no longer names the table with tableID.
+	SelectRows(ctx context.Context, tableName string, tableID uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error]
 }
 
 // schemaLifetime bounds the age of a cached schema.
@@ -33,31 +34,32 @@ type clusterDatabase struct {
 
 type cachedSchema struct {
 	schema   *schema.Schema
+	tableID  uint64
 	loadTime time.Time
 }
 
 // NewDatabase returns the tables of a cluster. Sessions with the same rights should share it, because it caches schemas.
 func NewDatabase(cluster *client.Client) Database { return &clusterDatabase{client: cluster} }
 
-func (d *clusterDatabase) FindSchema(ctx context.Context, tableName string, mustReload bool) (*schema.Schema, error) {
+func (d *clusterDatabase) FindSchema(ctx context.Context, tableName string, mustReload bool) (*schema.Schema, uint64, error) {
 	if cached, isCached := d.schemas.Load(tableName); isCached && !mustReload && time.Since(cached.(cachedSchema).loadTime) < schemaLifetime {
-		return cached.(cachedSchema).schema, nil
+		return cached.(cachedSchema).schema, cached.(cachedSchema).tableID, nil
 	}
 	loadTime := time.Now()
 	info, err := d.client.Table(tableName).DescribeLastKnown(ctx)
 	if err != nil {
 		d.schemas.Delete(tableName)
-		return nil, err
+		return nil, 0, err
 	}
 	loaded, err := schema.Decode(info.Attributes[schema.Attribute])
 	if err == nil {
-		d.schemas.Store(tableName, cachedSchema{loaded, loadTime})
+		d.schemas.Store(tableName, cachedSchema{loaded, info.ID, loadTime})
 	}
-	return loaded, err
+	return loaded, info.ID, err
 }
 
-func (d *clusterDatabase) SelectRows(ctx context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
-	return extension.Select(d.client.Table(tableName), ctx, query)
+func (d *clusterDatabase) SelectRows(ctx context.Context, tableName string, tableID uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+	return extension.Select(extension.WithBoundTable(d.client.Table(tableName), tableID), ctx, query)
 }
 
 // convertClientError gives an error of a Database its SQLSTATE.
@@ -81,12 +83,17 @@ type table struct {
 	database Database
 	name     string
 	schema   *schema.Schema
+	id       uint64
 }
 
-func (b *binder) bindTable(name string) relation {
+// findTable looks up each name once, so that all uses of it in a statement read one table.
+func (b *binder) findTable(name string) table {
+	b.countWork(len(b.tables) / 16)
+	if index := slices.IndexFunc(b.tables, func(t table) bool { return t.name == name }); index >= 0 {
+		return b.tables[index]
+	}
 	database := b.session.options.Database
-	found, err := database.FindSchema(b.context, name, b.reloadsSchemas)
-	b.tables = append(b.tables, table{database, name, found})
+	found, tableID, err := database.FindSchema(b.context, name, b.reloadsSchemas)
 	switch {
 	case errors.Is(err, client.ErrTableNotFound):
 		panic(value.Errorf(value.UndefinedTable, "relation %q does not exist", name))
@@ -95,17 +102,24 @@ func (b *binder) bindTable(name string) relation {
 	case found == nil:
 		panic(value.Errorf(value.UndefinedTable, "table %q has no schema; set one with: regiondb table schema", name))
 	}
+	b.tables = append(b.tables, table{database, name, found, tableID})
+	return b.tables[len(b.tables)-1]
+}
+
+func (b *binder) bindTable(name string) relation {
+	bound := b.findTable(name)
+	found := bound.schema
 	r := relation{columns: b.newColumns(mapSlice(found.Columns, func(column schema.Column) Column { return Column{column.Name, value.ColumnTypes[column.Type]} }))}
 	columns := r.getExpressions()
 	rowKey := mapSlice(found.KeyParts, func(part schema.KeyPart) *expression { return columns[part.Column] })
 	for _, column := range columns {
 		b.rowKeys[column.slot] = rowKey
 	}
-	r.plan = &scanNode{table: table{database, name, found}, columns: columns, columnSlots: slotSet{}.addReads(columns...), disablesPushdown: b.session.disablesPushdown}
+	r.plan = &scanNode{table: bound, columns: columns, columnSlots: slotSet{}.addReads(columns...), disablesPushdown: b.session.disablesPushdown}
 	return r
 }
 
 func (t table) hasChanged(ctx context.Context, mustReload bool) bool {
-	current, err := t.database.FindSchema(ctx, t.name, mustReload)
-	return err != nil || current == nil || current.GetEncoding() != t.schema.GetEncoding()
+	current, tableID, err := t.database.FindSchema(ctx, t.name, mustReload)
+	return err != nil || current == nil || tableID != t.id || current.GetEncoding() != t.schema.GetEncoding()
 }

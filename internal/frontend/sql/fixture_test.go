@@ -133,14 +133,14 @@ func newMemorySession(options SessionOptions, tables map[string]*testTable) *Ses
 	return session
 }
 
-func (d memoryDatabase) FindSchema(_ context.Context, tableName string, _ bool) (*schema.Schema, error) {
+func (d memoryDatabase) FindSchema(_ context.Context, tableName string, _ bool) (*schema.Schema, uint64, error) {
 	if d.tables[tableName] == nil {
-		return nil, client.ErrTableNotFound
+		return nil, 0, client.ErrTableNotFound
 	}
-	return d.tables[tableName].schema, nil
+	return d.tables[tableName].schema, 1, nil
 }
 
-func (d memoryDatabase) SelectRows(_ context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+func (d memoryDatabase) SelectRows(_ context.Context, tableName string, _ uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
 	return func(yield func([]schema.Value, error) bool) {
 		for _, row := range d.rows[tableName] {
 			if len(query.Aggregates) > 0 || !yield(mapSlice(query.Columns, func(column int) schema.Value { return row[column] }), nil) {

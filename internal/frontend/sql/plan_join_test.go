@@ -24,9 +24,9 @@ type countingDatabase struct {
 	meterCount int
 }
 
-func (d *countingDatabase) SelectRows(ctx context.Context, tableName string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+func (d *countingDatabase) SelectRows(ctx context.Context, tableName string, tableID uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
 	return func(yield func([]schema.Value, error) bool) {
-		d.Database.SelectRows(ctx, tableName, query)(func(row []schema.Value, err error) bool {
+		d.Database.SelectRows(ctx, tableName, tableID, query)(func(row []schema.Value, err error) bool {
 			if tableName == "meters" {
 				d.meterCount++
 			}

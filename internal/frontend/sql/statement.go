@@ -124,14 +124,18 @@ func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit 
 		hasEmitted = true
 		emitRow(row)
 	})
-	// The servers refuse a scan that was planned for an earlier schema.
-	if errors.Is(err, client.ErrInvalid) && !hasEmitted && s.followSchemas(ctx, true) {
+	// The servers refuse a scan that was planned for an earlier schema or table.
+	if errors.Is(err, client.ErrTableNotFound) && hasEmitted { // A repetition must not find the cached id.
+		for _, t := range s.query.tables {
+			t.hasChanged(ctx, true)
+		}
+	} else if (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrTableNotFound)) && !hasEmitted && s.followSchemas(ctx, true) {
 		return s.executeQuery(ctx, parameters, emitRow)
 	}
 	return tag, err
 }
 
-// followSchemas plans the statement again if a table's schema has changed.
+// followSchemas plans the statement again if a table's schema has changed, or another table has its name.
 func (s *Statement) followSchemas(ctx context.Context, mustReload bool) (hasChanged bool) {
 	if !slices.ContainsFunc(s.query.tables, func(t table) bool { return t.hasChanged(ctx, mustReload) }) {
 		return false

@@ -18,7 +18,7 @@ type recordingDatabase struct {
 	query *aggregate.Select
 }
 
-func (d *recordingDatabase) SelectRows(_ context.Context, _ string, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+func (d *recordingDatabase) SelectRows(_ context.Context, _ string, _ uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
 	d.query = query
 	return func(func([]schema.Value, error) bool) {}
 }
