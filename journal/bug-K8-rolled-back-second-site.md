@@ -12,4 +12,4 @@ Status: fixed.
 
 **Tests.** `TestOnlyAnAcceptedLossEndsCursorsAndReplications`.
 
-**Limit.** A rollback that no coordinator can see, such as of the disk of a single coordinator, is outside the assumptions in docs/guarantees.md.
+**Limit.** A rollback that no coordinator can see, such as of the disk of a single coordinator, is noticed by the servers since [L2014](bug-L2014-coordinators-on-older-disks.md).

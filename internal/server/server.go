@@ -107,6 +107,7 @@ type Server struct {
 	peerNetwork          *overlay.Network
 	coordinatorDirectory *metastore.CoordinatorDirectory
 	metastore            *metastore.Store
+	history              *metastore.HistoryGuard
 	coordinators         *noderpc.Client
 	controlPool          *rpc.Pool
 	catalog              *catalog.Replica

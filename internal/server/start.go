@@ -173,6 +173,9 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 		return nil, err
 	}
 	s.clusterIdentity.recordJoin(clusterID)
+	if err := s.guardHistory(ctx, clusterID); err != nil {
+		return nil, err
+	}
 	if err := s.openLogStore(ctx, disks.journal); err != nil {
 		return nil, err
 	}
@@ -249,7 +252,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 	s.files, err = filestore.Open(filestore.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, filesDirectoryName),
 		ServerID: s.serverID, Membership: s.directory, Network: s.peerNetwork, Logger: s.logger,
-		ListReferences: s.coordinators.ListFileReferences, IsFenced: s.isFenced,
+		ListReferences: s.listFileReferences, IsFenced: s.isFenced,
 		BypassPageCache: s.config.BypassPageCache,
 		Background:      s.background,
 	})
@@ -290,6 +293,7 @@ func (s *Server) startTasks(first *incarnation) {
 	s.tasks.Go(func() { s.followRelays(ctx) })
 	s.tasks.Go(func() { s.reportDeletions(ctx) })
 	s.tasks.Go(func() { s.publishDiskState(ctx) })
+	s.tasks.Go(func() { s.storePositions(ctx) })
 	s.tasks.Go(func() { s.diskProbe.Run(ctx, s.config.FS, s.config.DataDirectory) })
 	if s.config.JournalDirectory != "" {
 		s.journalProbe.MinFreeBytes = int64(min(s.config.MaxLogBytes, smallLogBytes) / 16) // one file of the journal

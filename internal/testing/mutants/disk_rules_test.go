@@ -43,4 +43,19 @@ var diskMutants = []mutant{
 		"server/journal_directory.go", "logstore.CopySentinels(disk, sourceLog, s.config.getLogDirectory())", "nil",
 		"server", "SentinelsFollow",
 	},
+	{
+		"each Raft group begins an epoch",
+		"cluster/metastore/etcd/gate.go", "err = metastore.NewStore(seed).StartEpoch(epochCtx)", "err = epochCtx.Err()",
+		"cluster/metastore/etcd", "GuardNoticesOlderDisks",
+	},
+	{
+		"a forced start accepts the loss of an epoch",
+		"cluster/metastore/etcd/forced_seed.go", ", store.RecordForcedStart(ctx)", "",
+		"cluster/metastore/etcd", "GuardAcceptsTheLoss",
+	},
+	{
+		"a start checks the stored position and its epoch",
+		"server/metastore_position.go", "s.metastore.GetKV(), stored.Position", "s.metastore.GetKV(), metastore.Position{}",
+		"server", "LacksTheirHistory",
+	},
 }

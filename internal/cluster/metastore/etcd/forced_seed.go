@@ -80,7 +80,7 @@ func (d disk) applyForcedStart(database backend.Backend, source verifiedLog, kin
 	setCompactedRevision(database, revision)
 	closed = newClosedKV(d.zapLogger, database)
 	store := metastore.NewStore(closed)
-	err = store.SkipRegionIDs(ctx, uint64(revision))
+	err = errors.Join(store.SkipRegionIDs(ctx, uint64(revision)), store.RecordForcedStart(ctx))
 	if err == nil && kind == seedLossy {
 		err = store.RecordRollback(ctx)
 	}

@@ -185,6 +185,11 @@ func (m *Member) seedGroup(ctx context.Context, log verifiedLog, answers pollRes
 	if err == nil {
 		err = seed.reclaimSpace(minDefragmentBytes) // An inherited quota alarm would refuse the next write.
 		if err == nil {
+			epochCtx, cancel := context.WithTimeout(ctx, stalledGroupTimeout)
+			defer cancel()
+			err = metastore.NewStore(seed).StartEpoch(epochCtx)
+		}
+		if err == nil {
 			err = seed.updateExclusion(ctx, func(*pb.Exclusion) *pb.Exclusion { return exclusion })
 		}
 		if err == nil {

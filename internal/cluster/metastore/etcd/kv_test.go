@@ -54,9 +54,13 @@ func TestMemberBehavesLikeMemory(t *testing.T) {
 	c, memory, random := startCluster(t, 1), memkv.New(), rand.New(rand.NewPCG(1, 2))
 	ctx, member := c.getContext(), c.nodes[0].Member
 	require.NoError(t, metastore.NewStore(memory).SetCoordinator(ctx, c.coordinators, 0))
-	_, err := memory.Txn(ctx, &metastore.Txn{Puts: []*metastore.Entry{metastore.NewPut(exclusionKey, &pb.Exclusion{})}})
+	epoch, err := member.Txn(ctx, &metastore.Txn{Reads: []string{"cluster/epoch", metastore.FormatKey("ended-epoch/", 0)}}) // Its id is random.
 	require.NoError(t, err)
-	revision := int64(3)
+	for _, puts := range [][]*metastore.Entry{epoch.Entries, {metastore.NewPut(exclusionKey, &pb.Exclusion{})}} {
+		_, err = memory.Txn(ctx, &metastore.Txn{Puts: puts})
+		require.NoError(t, err)
+	}
+	revision := int64(4)
 	for range 500 {
 		txn := drawTxn(random, revision)
 		expected, expectedErr := memory.Txn(ctx, txn)

@@ -1,0 +1,90 @@
+package etcd
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+)
+
+// verifyPosition returns the present position, and the result of a guard that has seen position.
+func (c *testCluster) verifyPosition(position metastore.Position) (metastore.Position, error) {
+	guard := metastore.NewHistoryGuard(c.nodes[0], position)
+	err := guard.Verify(c.getContext())
+	return guard.GetPosition(), err
+}
+
+// restartOnDirectories starts the stopped slots on copies of directories, unless that is nil.
+func (c *testCluster) restartOnDirectories(directories []string) {
+	for slot, directory := range directories {
+		c.emptyDisk(slot)
+		require.NoError(c, os.CopyFS(c.nodes[slot].directory, os.DirFS(directory)))
+	}
+	c.startNodes(c.listSlots()...)
+	c.waitUntilReady(c.listSlots()...)
+}
+
+func (c *testCluster) stopAndCopyDisks() (directories []string) {
+	c.stopNodes(c.listSlots()...)
+	for _, slot := range c.listSlots() {
+		directories = append(directories, c.copyDisk(slot))
+	}
+	return directories
+}
+
+func TestGuardNoticesOlderDisksOfAllSlots(t *testing.T) {
+	for _, slotCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("slotCount=", slotCount), func(t *testing.T) {
+			c := startCluster(t, slotCount)
+			c.writeKeys(0, 1)
+			copied, err := c.verifyPosition(metastore.Position{})
+			require.NoError(t, err)
+			var olderDisks []string
+			for _, slot := range c.listSlots() {
+				olderDisks = append(olderDisks, c.copyRunningDisk(slot))
+			}
+			c.writeKeys(0, 20)
+			sameEpoch, err := c.verifyPosition(copied)
+			require.NoError(t, err)
+			c.stopNodes(c.listSlots()...)
+			c.restartOnDirectories(nil)
+			laterEpoch, err := c.verifyPosition(sameEpoch)
+			require.NoError(t, err)
+			require.NotEqual(t, sameEpoch.EpochID, laterEpoch.EpochID)
+
+			currentDisks := c.stopAndCopyDisks()
+			c.restartOnDirectories(olderDisks)
+			c.writeKeys(0, 50) // The revisions pass the lost ones.
+			diverged, err := c.verifyPosition(copied)
+			require.NoError(t, err)
+			require.Greater(t, diverged.Revision, laterEpoch.Revision)
+			for _, lost := range []metastore.Position{sameEpoch, laterEpoch} {
+				_, err = c.verifyPosition(lost)
+				require.ErrorIs(t, err, metastore.ErrRolledBack)
+			}
+
+			c.stopNodes(c.listSlots()...)
+			c.restartOnDirectories(currentDisks)
+			for _, kept := range []metastore.Position{copied, sameEpoch, laterEpoch} {
+				_, err = c.verifyPosition(kept)
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestGuardAcceptsTheLossOfAForcedStart(t *testing.T) {
+	c := startCluster(t, 3)
+	current, err := c.verifyPosition(metastore.Position{})
+	require.NoError(t, err)
+	lost := metastore.Position{EpochID: current.EpochID + 1, Revision: current.Revision + 100}
+	_, err = c.verifyPosition(lost)
+	require.ErrorIs(t, err, metastore.ErrRolledBack)
+	c.stopNodes(0, 1, 2)
+	c.acceptLossOfTwoDisks()
+	_, err = c.verifyPosition(lost)
+	require.NoError(t, err)
+}
