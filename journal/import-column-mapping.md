@@ -16,3 +16,10 @@ Only both together suggest a misnamed column, so only that needs `--allow-other-
 **A wrong guess.** The model first expected an error for a JSON line that has only its key. That line is skipped, as the manual says.
 
 **Real files.** The public readings of London (348,041) and Sceaux (47,955) have the same counts and sums under a schema as with 0.6.0. Of 97 generated spellings of their first lines, 0.6.0 imported three with exit status 0 and a column of NULL. One of those, a qualifier in capitals, is now read, and two are refused. `Global Active Power` for `global_active_power` was read, and is now refused.
+
+**Speed.** `--bulk` with a schema, three alternating runs with the cluster on three cores of a busy machine:
+
+| Input | Wall time, 0.6.0 | Now | Client's user time, 0.6.0 | Now |
+| --- | --- | --- | --- | --- |
+| 4 million lines across a clock change | 6.7 to 9.3 s | 7.8 to 9.5 s | 11.1 to 14.9 s | 12.4 to 15.3 s |
+| 2 million lines with two local times | 7.7 to 9.2 s | 5.8 to 6.5 s | 17.7 to 21.3 s | 11.4 to 14.2 s |

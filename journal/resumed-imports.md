@@ -27,3 +27,5 @@ This replaced the search of the checkpoint directory for the same rows, the comp
 **Limits.** The time of deletion is per region, so a table with steady deletions usually needs `--overwrite-remaining`; later writes still stay then. A server of 0.6.0 reports no such time, which counts as a deletion, and does not advance it, which a rollback between two runs hides. A coordinator of 0.6.0 refuses the record; the import warns and continues.
 
 **Finished imports are not recorded.** Keeping their digests would refuse a second import of equal rows, which overwrites corrections. That was not built: a file with one changed line does the same under another digest, and a daily file that returns to an earlier state would be refused. Importing again is a new write.
+
+**Cost.** `--bulk` of 20,000 rows, three alternating runs with the cluster on three cores of a busy machine: into one region 0.13 to 0.18 s with 0.6.0, and 0.15 to 0.20 s now. Into 1,000 regions it took 2.8 to 3.8 s, and now takes 4.0 to 4.2 s.
