@@ -19,6 +19,8 @@ The matcher visits the nodes in written order, and consumes each one's tokens. I
 
 Two spellings have the tree of another one with a different meaning, and the matcher marks their nodes: `OVER (w)` and `SET TIME ZONE LOCAL`. Three trees have two spellings that their first token does not tell apart: `trim`, `NOT IN` of a subquery, and a call qualified by `pg_catalog`. There it backtracks, within a budget of eight times the text.
 
+Skipping parentheses had one trap: an optional token after a subquery's end could be taken for a part of it. The first matcher read the `*` of `(SELECT count(*) FROM t) * 2` as the one that may follow a table, and refused the statement. Such tokens must now be adjacent.
+
 ## Measurements
 
 `BenchmarkParse`, three alternating runs on three shared cores:
@@ -30,4 +32,6 @@ Two spellings have the tree of another one with a different meaning, and the mat
 
 A first scanner read numbers with a regular expression, and took 255 to 309 ms for the list.
 
-The tests mutate 22 statements that have every supported spelling, and build literals, names and comments from random pieces. Whatever the engine accepts must have PostgreSQL's result. Sixty seeds, or 1.8 million mutations and 600,000 lexical inputs, found no defect of the scanner or the matcher. They and earlier runs found four forms that the binder should refuse ([W2320](bug-W2320-sql-accepts-four-forms-wrongly.md)).
+The tests mutate about 20 statements that have every supported spelling, and build literals, names and comments from random pieces. Whatever the engine accepts must have PostgreSQL's result. Sixty seeds, or 1.8 million mutations and 600,000 lexical inputs, found no defect of the scanner or the matcher. They and earlier runs found four forms that the binder should refuse ([W2320](bug-W2320-sql-accepts-four-forms-wrongly.md)).
+
+To find needless refusals, 250,000 mutated statements, some with each keyword as a name, ran with the list and with the matcher. Of the 27,614 that the list accepted, the matcher refused two distinct ones: one loses its `ORDER BY`, and the other has the alias `rows` after `OFFSET (0))`.

@@ -24,8 +24,8 @@ type matcher struct {
 type matchPosition struct {
 	scanner
 	next token
-	// followsParenthesis tells whether an opening parenthesis directly precedes next.
-	followsParenthesis bool
+	// punctuation is the parenthesis or comma that directly precedes next, or empty.
+	punctuation string
 }
 
 func matchStatements(text string, trees []ast.Stmt) {
@@ -43,9 +43,9 @@ func matchStatements(text string, trees []ast.Stmt) {
 }
 
 func (m *matcher) consumeToken() {
-	m.followsParenthesis = false
+	m.punctuation = ""
 	for m.next = m.readToken(); m.next.isSyntax("(") || m.next.isSyntax(")") || m.next.isSyntax(","); m.next = m.readToken() {
-		m.followsParenthesis = m.next.isSyntax("(")
+		m.punctuation = m.next.text
 	}
 }
 
@@ -272,7 +272,7 @@ func (m *matcher) matchCopy(tree *ast.CopyStmt) {
 	}
 	m.matchSyntax("to stdout", "to stdin")
 	m.acceptSyntax("with")
-	hasOptionList := m.followsParenthesis
+	hasOptionList := m.punctuation == "("
 	for _, item := range tree.Options.Items {
 		option := item.(*ast.DefElem)
 		if hasOptionList || option.Defname != "format" {

@@ -247,7 +247,7 @@ func (m *matcher) matchPlainCall(tree *ast.FuncCall) {
 	m.matchOrder(tree.AggOrder)
 	m.matchClause("filter where", tree.AggFilter)
 	if m.matchSyntaxIf(tree.Over != nil, "over") {
-		if m.followsParenthesis { // The parser gives OVER (w), which copies w, the tree of OVER w. A name marks a window as a new one.
+		if m.punctuation == "(" { // The parser gives OVER (w), which copies w, the tree of OVER w. A name marks a window as a new one.
 			tree.Over.Name = "?"
 		}
 		m.matchWindow(tree.Over)

@@ -113,7 +113,8 @@ func (m *matcher) matchLimit(tree *ast.SelectStmt) {
 }
 
 func (m *matcher) matchOffset(tree ast.Node) {
-	if m.matchClause("offset", tree); tree != nil {
+	_, isConstant := tree.(*ast.A_Const)
+	if m.matchClause("offset", tree); tree != nil && (m.punctuation == "" || !isConstant) { // After a subquery's end, it is an alias.
 		m.acceptSyntax("row", "rows")
 	}
 }
@@ -133,8 +134,9 @@ func (m *matcher) matchFromItem(tree ast.Node) {
 			m.matchName(tree.SchemaName)
 			m.matchSyntax(".")
 		}
-		m.matchName(tree.RelName)
-		m.acceptSyntax("*")
+		if m.matchName(tree.RelName); m.punctuation == "" { // After a subquery's end, it is an operator.
+			m.acceptSyntax("*")
+		}
 		alias = tree.Alias
 	case *ast.RangeSubselect:
 		m.matchSyntaxIf(tree.Lateral, "lateral")

@@ -33,6 +33,7 @@ var syntaxSamples = []string{
 	`SELECT NOT true OR false AND NULL IS NULL, 1 ISNULL, 1 NOTNULL, 1 IS NOT NULL, true IS NOT TRUE, true IS FALSE, NULL IS UNKNOWN, 1 IS DISTINCT FROM 2, 1 IS NOT DISTINCT FROM 2`,
 	`SELECT 'a' LIKE 'A', 'a' NOT ILIKE 'A', 'a%' LIKE 'a!%' ESCAPE '!', 'a' NOT LIKE ALL (ARRAY['b']), 1 = SOME (ARRAY[1, 2]), 'b' COLLATE "C" > 'a' COLLATE pg_catalog."C"`,
 	`SELECT 1 IN (SELECT 1), 1 NOT IN (SELECT 2), NOT 1 IN (SELECT 2), (NOT true) NOT IN (SELECT true), 1 < ALL (SELECT 2), 1 = ANY (VALUES (1)), NOT EXISTS (SELECT), (ARRAY(SELECT 5))[1], (SELECT 6)`,
+	`SELECT (SELECT count(*) FROM feeders) * 2, (SELECT 1 OFFSET 0) rows, (SELECT 2 OFFSET (0) ROWS), (SELECT max(name) FROM feeders f) || 'x', (SELECT 1 FROM feeders LIMIT 1) - 1`,
 	`SELECT CASE 1 WHEN 2 THEN 3 ELSE 4 END, CASE WHEN false THEN 1 END, coalesce(NULL, 1), nullif(1, 2), greatest(1, 2), least(3, 4), current_date = current_timestamp::date`,
 	`SELECT CAST(CAST(1.5 AS int) AS dec(4, 1))::character varying(2), integer '1', numeric(3, 1) '1.25', 1::smallint::bigint::real::double precision, boolean 't', pg_catalog.int4 '2', '3'::"int8"`,
 	`SELECT '{1}'::int[], '{2}'::int ARRAY, '{3}'::int ARRAY[1], '{4}'::int[2], ARRAY[]::text[], interval '2' HOUR, '3'::interval DAY, interval '1 day', time without time zone '01:00'`,
