@@ -4,6 +4,41 @@ func init() { mutants = append(mutants, proxyMutants...) }
 
 var proxyMutants = []mutant{
 	{
+		"a remote caller without cookies needs a declared address",
+		"frontend/bigtable/caller.go", `isLoopbackCaller(ctx) && pingconn`, `pingconn`,
+		"frontend/bigtable", "UndeclaredPath",
+	},
+	{
+		"the language of a client agrees with its library",
+		"frontend/bigtable/caller.go", `strings.Contains(clientText, language) &&`, `clientText == language &&`,
+		"frontend/bigtable", "UndeclaredPath",
+	},
+	{
+		"a token applies to no later table",
+		"frontend/bigtable/table_identity.go", `firstAttemptTime != 0 &&`, `firstAttemptTime < 0 &&`,
+		"frontend/bigtable", "TokenAppliesToNoLaterTable",
+	},
+	{
+		"a record applies to no later table",
+		"frontend/bigtable/table_identity.go", `return w.GetMatchedIssueTime()`, `return 0`,
+		"frontend/bigtable", "RecordAppliesToNoLaterTable",
+	},
+	{
+		"the refusal of a token has an unknown outcome",
+		"frontend/bigtable/table_identity.go", `return markOutcomeUnknown(err)`, `return err`,
+		"frontend/bigtable", "RefusedResendOfAToken",
+	},
+	{
+		"a read continues in no later table",
+		"frontend/bigtable/read.go", `extension.BindTable(r.table)`, `_ = extension.BindTable`,
+		"frontend/bigtable", "PausedReadContinuesInNoLaterTable",
+	},
+	{
+		"a change stream starts at its call",
+		"frontend/bigtable/change_history.go", `position.Time > startTime`, `position.Time < 0`,
+		"frontend/bigtable", "JustAfterItsCall",
+	},
+	{
 		"a call that is sent once passes no undeclared proxy",
 		"frontend/bigtable/repetition.go", `s.hasSingleProxy || hasOwnConnection(ctx)`, `true`,
 		"frontend/bigtable", "UndeclaredPath",
