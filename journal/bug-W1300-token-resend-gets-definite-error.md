@@ -1,6 +1,6 @@
 # W1300: the resend of an applied write with a token got a definite error
 
-Status: fixed before its release, for callers that support cookies. For other callers with tokens it is a limit.
+Status: fixed before its release, for callers that support cookies. For other callers with tokens, see [W2018](bug-W2018-resend-reaches-recreated-table.md).
 
 - **Found by:** reading, and reproduced in [the last check of 0.6.0](promise-check.md#the-last-check-of-060).
 - **Symptom:** A caller declared cookies and set `idempotency` tokens. Its first attempt applied. The resend got `ResourceExhausted` from an overloaded gateway, or `NotFound` after the table was dropped. Both say that the write did not apply. Google's Go client 1.58 and its Java clients 2.68 and 2.80 set no token.

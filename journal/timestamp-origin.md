@@ -27,6 +27,23 @@ The bound is in the manifest, and a flag in each log record restores it at a rep
 
 ## Costs
 
+Google's Go client set one cell to `bigtable.Now()` in a loop for 6 s, while a native client wrote the same row. All clocks were right, and all processes shared three cores of a busy machine. Each figure is of one run; 0.6.0 refused none.
+
+| Native writes | Bigtable writers | Refused |
+| --- | --- | --- |
+| 59 to the same column | 1 | 4 of 2,721 |
+| 494 to the same column | 1 | 55 of 2,596 |
+| 398 to another column | 8 | 0 of 9,546 |
+
+The engine's time for a row of eight cells, in three alternating runs on one core of that machine, in µs:
+
+| Timestamps | 0.6.0 | Now |
+| --- | --- | --- |
+| The server's | 2.6, 2.5, 3.3 | 2.7, 2.6, 2.9 |
+| Current ones of a client, which enter the cache | 2.8, 2.8, 3.5 | 3.8, 4.6, 4.7 |
+
+The read of the columns, which only a write below the bound needs, was not timed.
+
 - A program with correct clocks that writes one column concurrently with both kinds of timestamp now gets some refusals. The manual of 0.6.0 advised against that. [B52](bug-B52-move-fails-rounded-write.md) therefore has no fix.
 - A deliberate timestamp of the last 10 s below a server timestamp is refused.
 - In a region with both kinds, a lower client timestamp is refused if the higher one has left the cache, or is known only to a previous owner.
