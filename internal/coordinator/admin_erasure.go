@@ -124,7 +124,7 @@ func (a *admin) waitForChangeTime(ctx context.Context, table *pb.Table, alter *p
 // checkDisksForErasure refuses a purge while a live server cannot start the journal file that replaces its others.
 func checkDisksForErasure(servers []*pb.Server) error {
 	for _, server := range servers {
-		if server.Live && server.HasFailedDisk {
+		if server.Live && (server.HasFailedDisk || server.HasFullJournal) {
 			return refusalError{rpc.Errorf(rpc.CodeConflict,
 				"%s cannot write to its disk, so the data may remain: repair the disk or remove the server, and repeat this", server.Name)}
 		}

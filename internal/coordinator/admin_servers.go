@@ -116,7 +116,7 @@ func validateServerState(servers []*pb.Server, server *pb.Server, state pb.Serve
 }
 
 func hasUnwritableDisk(server *pb.Server) bool {
-	return server.HasFailedDisk || server.DiskState == pb.DiskState_DISK_STATE_FULL
+	return server.HasFailedDisk || server.HasFullJournal || server.DiskState == pb.DiskState_DISK_STATE_FULL
 }
 
 // checkDisksAfterRemoval refuses the removal of a server that writes need because another disk is full or has failed.

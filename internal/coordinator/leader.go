@@ -38,7 +38,7 @@ func newLeader(ctx context.Context, c *Coordinator) *leader {
 	logger := c.config.Logger
 	tasks := &taskGroup{ctx: ctx, logger: logger}
 	events := &eventLog{termCtx: ctx, logger: logger, tracker: c.tracker, kv: c.config.Metastore, timeKeeper: c.timeKeeper}
-	caller := &serverCaller{tracker: c.tracker, pool: c.pool}
+	caller := &serverCaller{tracker: c.tracker, pool: c.pool, listCoordinators: c.config.CoordinatorDirectory.GetAddresses}
 	sampler := &sampler{tracker: c.tracker, caller: caller}
 	transitions := &transitionRunner{tracker: c.tracker, counters: &c.counters, events: events, caller: caller}
 	loads := &loadModel{tracker: c.tracker, monitor: c.monitor, sampler: sampler, transitions: transitions}

@@ -16,6 +16,8 @@ import (
 type serverCaller struct {
 	tracker *tracker
 	pool    *rpc.Pool
+	// listCoordinators returns their peer addresses.
+	listCoordinators func() []string
 }
 
 // callServer calls the server of incarnation. The fence cancels the call, since
@@ -38,7 +40,7 @@ func callServer[Request, Response any](ctx context.Context, caller *serverCaller
 
 func (c *serverCaller) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
 	request = proto.CloneOf(request)
-	request.AcceptsDisks = true
+	request.AcceptsDisks, request.CoordinatorAddresses = true, c.listCoordinators()
 	report, err := callServer(ctx, c, incarnation, noderpc.GetServerReport.Call, request)
 	if err == nil && report.Incarnation != incarnation {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "report has incarnation=%d, expected %d", report.Incarnation, incarnation)

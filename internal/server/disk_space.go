@@ -87,10 +87,17 @@ func (n *incarnation) checkLogSpace() error {
 
 // describeSpaceShortage returns the cause of the error of checkSpace, or "".
 func describeSpaceShortage(servers []*pb.Server) string {
+	return cmp.Or(
+		describeFullDisks(servers, "the disk of --journal-dir", (*pb.Server).GetHasFullJournal),
+		describeFullDisks(servers, "the disk", func(server *pb.Server) bool { return server.DiskState == pb.DiskState_DISK_STATE_FULL }))
+}
+
+// describeFullDisks says why the servers for which isFull is false cannot store three copies, or returns "".
+func describeFullDisks(servers []*pb.Server, diskName string, isFull func(*pb.Server) bool) string {
 	var fullIDs []uint64
 	var fullServer *pb.Server
 	for _, server := range servers {
-		if server.Live && server.DiskState == pb.DiskState_DISK_STATE_FULL {
+		if server.Live && isFull(server) {
 			fullIDs, fullServer = append(fullIDs, server.Id), cmp.Or(fullServer, server)
 		}
 	}
@@ -104,7 +111,7 @@ func describeSpaceShortage(servers []*pb.Server) string {
 	} else if best.IsComplete() {
 		return ""
 	}
-	return fmt.Sprintf("the disk is full on %s, and %s", fullServer.Name, cause)
+	return fmt.Sprintf("%s is full on %s, and %s", diskName, fullServer.Name, cause)
 }
 
 // getFreeBytes is no limit for a full disk, because new files then go to others.
@@ -119,16 +126,16 @@ func (s *Server) publishDiskState(ctx context.Context) {
 	for {
 		changed := s.changed.WatchNext()
 		state, record := s.files.GetDiskState(), s.GetCatalog().GetServer(s.serverID)
-		hasFailedDisk := s.getDiskImpairment() != ""
-		if record.GetProcessId() == s.processID && (record.GetDiskState() != state || record.GetHasFailedDisk() != hasFailedDisk) {
+		hasFailedDisk, hasFullJournal := s.getDiskFailure() != "", s.journalProbe.IsFull()
+		if record.GetProcessId() == s.processID && (record.GetDiskState() != state || record.GetHasFailedDisk() != hasFailedDisk || record.GetHasFullJournal() != hasFullJournal) {
 			err := s.metastore.UpdateServer(ctx, s.serverID, func(stored *pb.Server) error {
 				if stored.ProcessId != s.processID {
 					return metastore.ErrSuperseded
 				}
-				stored.DiskState, stored.HasFailedDisk = state, hasFailedDisk
+				stored.DiskState, stored.HasFailedDisk, stored.HasFullJournal = state, hasFailedDisk, hasFullJournal
 				return nil
 			})
-			s.logger.Info("publishing the disk's state", "state", state, "has_failed_disk", hasFailedDisk, "free_bytes", s.files.GetSpace().FreeBytes, "error", err)
+			s.logger.Info("publishing the disk's state", "state", state, "has_failed_disk", hasFailedDisk, "has_full_journal", hasFullJournal, "free_bytes", s.files.GetSpace().FreeBytes, "error", err)
 			clock.Sleep(ctx, retryInterval)
 			if err != nil && ctx.Err() == nil {
 				continue

@@ -86,9 +86,14 @@ func (s *Server) copySentinels(formerDirectory string, isSeparate bool) (removeO
 	return removeOriginals, logstore.CopySentinels(disk, sourceLog, s.config.getLogDirectory())
 }
 
+// getDiskFailure says how the disk of the files or that of the journal fails, or returns "".
+func (s *Server) getDiskFailure() string {
+	return cmp.Or(s.diskProbe.GetImpairment(), s.journalProbe.GetImpairment())
+}
+
 // getDiskImpairment says why the disk of the files or that of the journal takes no writes, or returns "".
 func (s *Server) getDiskImpairment() string {
-	impairment := cmp.Or(s.diskProbe.GetImpairment(), s.journalProbe.GetImpairment())
+	impairment := s.getDiskFailure()
 	// DISK_STATE_FULL would move the server's files away, which frees no byte of this disk.
 	if impairment == "" && s.journalProbe.IsFull() {
 		return "the disk of its --journal-dir is full"

@@ -15,7 +15,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
-const journalMountPoint = "/journal"
+const (
+	journalMountPoint    = "/journal"
+	journalCapacityBytes = 64 << 20
+)
 
 // mountedFS has a second disk at journalMountPoint.
 type mountedFS struct{ data, journal vfs.FS }
@@ -56,18 +59,21 @@ func (m mountedFS) LockDirectory(path string) (io.Closer, error) {
 }
 func (m mountedFS) GetSpace(path string) (vfs.Space, error) { return m.selectDisk(path).GetSpace(path) }
 
+// mountJournals gives each server a journal disk, which it stores in journals by the server's name.
+func mountJournals(journals map[string]*memfs.FS) func(*server.Config) {
+	return func(config *server.Config) {
+		journal := memfs.New()
+		journal.SetCapacity(journalCapacityBytes)
+		journals[config.Record.Name] = journal
+		config.FS, config.JournalDirectory = mountedFS{config.FS, journal}, journalMountPoint
+	}
+}
+
 func TestFullJournalDisksAreNamedAndLoseNothing(t *testing.T) {
-	const capacityBytes = 64 << 20
 	for name, fullNames := range map[string][]string{"one": {"server-1"}, "all": {"server-1", "server-2", "server-3", "server-4"}} {
 		t.Run(name, func(t *testing.T) {
 			journals := map[string]*memfs.FS{}
-			configure := func(config *server.Config) {
-				journal := memfs.New()
-				journal.SetCapacity(capacityBytes)
-				journals[config.Record.Name] = journal
-				config.FS, config.JournalDirectory = mountedFS{config.FS, journal}, journalMountPoint
-			}
-			runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+			runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: mountJournals(journals)}, func(t *testing.T, f *fixture) {
 				values := map[string]string{}
 				// putRows returns the first error.
 				putRows := func(count int) error {
@@ -97,7 +103,7 @@ func TestFullJournalDisksAreNamedAndLoseNothing(t *testing.T) {
 				require.Regexp(t, `server-1.*--journal-dir is full`, f.getStatus().Details)
 				require.Equal(t, values[formatFillKey(0)], f.getValue(formatFillKey(0)))
 				for _, name := range fullNames {
-					journals[name].SetCapacity(capacityBytes)
+					journals[name].SetCapacity(journalCapacityBytes)
 				}
 				time.Sleep(time.Minute)
 				require.NoError(t, putRows(50))
@@ -105,6 +111,38 @@ func TestFullJournalDisksAreNamedAndLoseNothing(t *testing.T) {
 					require.Equal(t, value, f.getValue(key))
 				}
 				require.Regexp(t, `^healthy`, f.getStatus().Summary)
+			})
+		})
+	}
+}
+
+func TestFullJournalsRefuseWritesThatLackThreeCopiesInTwoRacks(t *testing.T) {
+	for name, test := range map[string]struct {
+		racks, fullNames []string
+		expected         string
+	}{
+		"second rack":  {[]string{"a", "a", "a", "b"}, []string{"server-4"}, "only one rack has space"},
+		"two machines": {nil, []string{"server-3", "server-4"}, "fewer than 3 machines have space"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			journals := map[string]*memfs.FS{}
+			runCluster(t, memcluster.Options{ServerCount: 4, Racks: test.racks, ConfigureServer: mountJournals(journals)}, func(t *testing.T, f *fixture) {
+				for _, name := range test.fullNames {
+					journals[name].SetCapacity(1)
+				}
+				time.Sleep(15 * time.Second)
+				_, err := f.table.Mutate(t.Context(), newPut("key", "refused"))
+				require.ErrorIs(t, err, client.ErrNoSpace)
+				require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+				require.ErrorContains(t, err, test.expected)
+				require.Contains(t, f.getStatus().Summary, "free disk space")
+
+				for _, name := range test.fullNames {
+					journals[name].SetCapacity(journalCapacityBytes)
+				}
+				time.Sleep(15 * time.Second)
+				_, err = f.table.Mutate(t.Context(), newPut("key", "accepted"))
+				require.NoError(t, err)
 			})
 		})
 	}

@@ -14,6 +14,7 @@ import (
 )
 
 func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
+	s.coordinatorDirectory.SuggestAddresses(request.CoordinatorAddresses)
 	waitCtx, cancel := context.WithTimeout(ctx, noderpc.ReportWaitDuration)
 	defer cancel()
 	if _, err := s.catalog.WaitForVersion(waitCtx, request.MinCatalogVersion); err != nil {

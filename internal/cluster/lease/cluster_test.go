@@ -110,6 +110,7 @@ func (c *testCluster) startGrantor(slot int, host string) {
 	})
 	c.startProcess(host, func(server *rpc.Server) func(context.Context) {
 		grantor.Register(server)
+		metastore.RegisterHandlers(server, remote)
 		return func(ctx context.Context) {
 			defer remote.Close()
 			_ = grantor.Run(ctx)

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -45,14 +45,17 @@ type SupervisorConfig struct {
 
 type supervisor struct {
 	SupervisorConfig
-	pool *rpc.Pool
+	pool  *rpc.Pool
+	store *metastore.Store
 }
 
 // Supervise watches a serving process from another process, until it dies or ctx
 // ends. It ends the lease of a dead or stopped process. For one that is only late, it
 // requests short leases from the coordinators, which overrule the replicas' accusations.
 func Supervise(ctx context.Context, config SupervisorConfig) {
-	s := supervisor{config, rpc.NewPool(config.Network)}
+	pool := rpc.NewPool(config.Network)
+	remote := &metastore.Remote{Coordinators: noderpc.NewClient(pool, func() []string { return config.Coordinators })}
+	s := supervisor{config, pool, metastore.NewStore(remote)}
 	defer s.pool.Close()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -93,24 +96,18 @@ func (s supervisor) maintainConnection(ctx context.Context, address string) {
 	}
 }
 
-// revokeStoppedProcess surrenders once a majority of the coordinators has answered. Without
-// them no failover follows, and the process could not take a new incarnation when it continues.
+// revokeStoppedProcess surrenders once a linearizable read has shown a quorum of the coordinators. Without
+// it no failover follows, and the process could not take a new incarnation when it continues.
+// A heartbeat's reply shows none, because a grantor answers for membershipTimeout after the quorum's loss.
 func (s supervisor) revokeStoppedProcess(ctx context.Context) {
 	tickCount := s.Shared.lesseeTickCount.Load()
-	payload := encodeMessage(&pb.Heartbeat{Incarnation: s.Shared.incarnation.Load(), ProcessId: s.Shared.processID.Load(), LeaseNanoseconds: new(int64(0))})
-	callContext, cancel := context.WithTimeout(ctx, maxCoordinatorLease)
+	readContext, cancel := context.WithTimeout(ctx, maxCoordinatorLease)
 	defer cancel()
-	var replyCount atomic.Int32
-	var calls sync.WaitGroup
-	for _, address := range s.Coordinators {
-		calls.Go(func() {
-			if _, err := s.pool.GetClient(address).Call(callContext, heartbeatMethod, payload); err == nil && int(replyCount.Add(1)) == len(s.Coordinators)/2+1 &&
-				s.Shared.lesseeTickCount.Load() == tickCount && !s.Shared.isRevoked(s.Shared.incarnation.Load()) {
-				s.surrenderLease(ctx, "the serving process is stopped")
-			}
-		})
+	_, err := s.store.GetCoordinators(readContext)
+	hasQuorum := err == nil || errors.Is(err, metastore.ErrNotFound)
+	if hasQuorum && s.Shared.lesseeTickCount.Load() == tickCount && !s.Shared.isRevoked(s.Shared.incarnation.Load()) {
+		s.surrenderLease(ctx, "the serving process is stopped")
 	}
-	calls.Wait()
 }
 
 func (s supervisor) surrenderLease(ctx context.Context, cause string) {

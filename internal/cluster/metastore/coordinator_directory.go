@@ -3,10 +3,10 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -14,23 +14,40 @@ import (
 const (
 	directoryRefreshInterval = 3 * time.Second
 	directoryRefreshSpacing  = 50 * time.Millisecond
+	directoryReadTimeout     = 5 * time.Second
 )
 
 // CoordinatorDirectory is a node's view of the coordinators. It starts from configured
 // addresses and follows replacements. A stale view costs only availability.
 type CoordinatorDirectory struct {
 	coordinators atomic.Pointer[[]*pb.Coordinator]
+	suggestions  chan []string
 }
 
 // NewCoordinatorDirectory returns a directory of unnamed coordinators at the peer addresses.
 func NewCoordinatorDirectory(addresses []string) *CoordinatorDirectory {
+	coordinatorDirectory := &CoordinatorDirectory{suggestions: make(chan []string, 1)}
+	coordinatorDirectory.setAddresses(addresses)
+	return coordinatorDirectory
+}
+
+func (r *CoordinatorDirectory) setAddresses(addresses []string) {
 	coordinators := make([]*pb.Coordinator, len(addresses))
 	for index, address := range addresses {
 		coordinators[index] = &pb.Coordinator{PeerAddress: address}
 	}
-	coordinatorDirectory := &CoordinatorDirectory{}
-	coordinatorDirectory.SetCoordinators(coordinators)
-	return coordinatorDirectory
+	r.SetCoordinators(coordinators)
+}
+
+// SuggestAddresses passes the leader's view to FollowStore. It does not block.
+func (r *CoordinatorDirectory) SuggestAddresses(addresses []string) {
+	if len(addresses) == 0 || slices.Equal(addresses, r.GetAddresses()) {
+		return
+	}
+	select {
+	case r.suggestions <- addresses:
+	default: // The leader repeats it with each request for a report.
+	}
 }
 
 // SetCoordinators replaces the view.
@@ -53,13 +70,25 @@ func (r *CoordinatorDirectory) GetAddresses() []string {
 	return addresses
 }
 
-// FollowStore keeps the directory equal to the list stored in kv, until ctx ends.
+// FollowStore keeps the directory equal to the list stored in kv, until ctx ends. It adopts
+// a suggestion only if no known coordinator can read that list, because a deposed leader's is stale.
 func (r *CoordinatorDirectory) FollowStore(ctx context.Context, kv KV, servers *membership.Directory) {
-	for {
-		if coordinators, err := NewStore(kv).GetCoordinators(ctx); err == nil {
+	for suggestion := []string(nil); ; {
+		readContext, cancel := context.WithTimeout(ctx, directoryReadTimeout)
+		coordinators, err := NewStore(kv).GetCoordinators(readContext)
+		cancel()
+		if err == nil {
 			r.SetCoordinators(coordinators)
+		} else if suggestion != nil {
+			r.setAddresses(suggestion)
+			suggestion = nil
+			continue
 		}
-		if !clock.Sleep(ctx, servers.ScaleInterval(directoryRefreshInterval, directoryRefreshSpacing)) {
+		select {
+		case suggestion = <-r.suggestions:
+		case <-time.After(servers.ScaleInterval(directoryRefreshInterval, directoryRefreshSpacing)):
+			suggestion = nil
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -57,3 +57,31 @@ func TestRemoteFailsOverAndFollowsReplacements(t *testing.T) {
 		registerServer(t, metastore.NewStore(remote), "b")
 	})
 }
+
+func TestDirectoryAdoptsASuggestionOnlyIfNoKnownCoordinatorAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, fabric, kv := t.Context(), memnet.New(1), memkv.New()
+		serveKV(t, fabric, "original", kv)
+		serveKV(t, fabric, "replacement", kv)
+		setAddress := func(address string) {
+			require.NoError(t, metastore.NewStore(kv).SetCoordinator(ctx, []*pb.Coordinator{{Name: "c", PeerAddress: address}}, 0))
+		}
+		setAddress("original:1")
+		directory := metastore.NewCoordinatorDirectory([]string{"original:1"})
+		remote := metastore.NewRemote(fabric.GetHost("server"), directory)
+		t.Cleanup(remote.Close)
+		go directory.FollowStore(ctx, remote, membership.NewDirectory())
+
+		directory.SuggestAddresses([]string{"stale:1"})
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"original:1"}, directory.GetAddresses())
+
+		fabric.CrashHost("original")
+		setAddress("replacement:1")
+		time.Sleep(time.Minute)
+		directory.SuggestAddresses([]string{"replacement:1"})
+		time.Sleep(15 * time.Second)
+		require.Equal(t, []string{"replacement:1"}, directory.GetAddresses())
+		require.Equal(t, "c", directory.GetCoordinators()[0].Name, "the stored list replaces the suggestion")
+	})
+}

@@ -82,6 +82,7 @@ func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb
 		registered.Id, registered.State, registered.DemotionCause = previous.Id, previous.State, previous.DemotionCause
 		registered.DiskState = previous.DiskState
 		registered.HasFailedDisk = previous.HasFailedDisk && previous.ProcessId == server.ProcessId
+		registered.HasFullJournal = previous.HasFullJournal && previous.ProcessId == server.ProcessId
 		registered.IsUnreachable = previous.IsUnreachable && previous.ProcessId == server.ProcessId
 		txn.Conditions = append(txn.Conditions, RequireRevision(binding.recordEntry.Key, binding.recordEntry.Revision))
 		if previous.Live {

@@ -1069,9 +1069,11 @@ type ServerReportRequest struct {
 	// The server fails the request unless its catalog soon has this version.
 	MinCatalogVersion int64 `protobuf:"varint,3,opt,name=min_catalog_version,json=minCatalogVersion,proto3" json:"min_catalog_version,omitempty"`
 	// The leader ends Server.former_disks. One of release 0.6.0 or earlier does not, so the server then does.
-	AcceptsDisks  bool `protobuf:"varint,4,opt,name=accepts_disks,json=acceptsDisks,proto3" json:"accepts_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsDisks bool `protobuf:"varint,4,opt,name=accepts_disks,json=acceptsDisks,proto3" json:"accepts_disks,omitempty"`
+	// The coordinators' peer addresses, for a server that reaches none of those that it knows.
+	CoordinatorAddresses []string `protobuf:"bytes,5,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ServerReportRequest) Reset() {
@@ -1130,6 +1132,13 @@ func (x *ServerReportRequest) GetAcceptsDisks() bool {
 		return x.AcceptsDisks
 	}
 	return false
+}
+
+func (x *ServerReportRequest) GetCoordinatorAddresses() []string {
+	if x != nil {
+		return x.CoordinatorAddresses
+	}
+	return nil
 }
 
 // ServerReport describes a server's regions and health.
@@ -1990,12 +1999,13 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x11busy_microseconds\x18\x02 \x01(\x04R\x10busyMicroseconds\x12'\n" +
 	"\x0fprocessor_count\x18\x03 \x01(\rR\x0eprocessorCount\x128\n" +
 	"\x18queue_delay_microseconds\x18\x04 \x01(\x04R\x16queueDelayMicroseconds\x12#\n" +
-	"\rrefusal_count\x18\x05 \x01(\x04R\frefusalCount\"\xcd\x01\n" +
+	"\rrefusal_count\x18\x05 \x01(\x04R\frefusalCount\"\x82\x02\n" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
 	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\x12#\n" +
-	"\raccepts_disks\x18\x04 \x01(\bR\facceptsDisks\"\xda\n" +
+	"\raccepts_disks\x18\x04 \x01(\bR\facceptsDisks\x123\n" +
+	"\x15coordinator_addresses\x18\x05 \x03(\tR\x14coordinatorAddresses\"\xda\n" +
 	"\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +

@@ -1089,9 +1089,12 @@ type Server struct {
 	DiskCreationRevision int64 `protobuf:"varint,42,opt,name=disk_creation_revision,json=diskCreationRevision,proto3" json:"disk_creation_revision,omitempty"`
 	// Set while the server is provisional: it runs on other disks than these, and neither
 	// the leader nor an operator has accepted that.
-	FormerDisks   *DiskSet `protobuf:"bytes,43,opt,name=former_disks,json=formerDisks,proto3" json:"former_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerDisks *DiskSet `protobuf:"bytes,43,opt,name=former_disks,json=formerDisks,proto3" json:"former_disks,omitempty"`
+	// The disk of its separate journal directory is full. Unlike a failed disk, it still counts for its rack,
+	// and unlike DISK_STATE_FULL, it moves no file away. A new process clears it.
+	HasFullJournal bool `protobuf:"varint,44,opt,name=has_full_journal,json=hasFullJournal,proto3" json:"has_full_journal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -1304,6 +1307,13 @@ func (x *Server) GetFormerDisks() *DiskSet {
 		return x.FormerDisks
 	}
 	return nil
+}
+
+func (x *Server) GetHasFullJournal() bool {
+	if x != nil {
+		return x.HasFullJournal
+	}
+	return false
 }
 
 // DiskSet names the disks that a server had at an incarnation. A zero id means unknown.
@@ -2264,7 +2274,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fwriter_token\x18\x02 \x01(\x06R\vwriterToken\x12+\n" +
 	"\x12may_have_lost_data\x18\x03 \x01(\bR\x0fmayHaveLostData\x12!\n" +
-	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\xb3\b\n" +
+	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\xdd\b\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2297,7 +2307,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\fdata_disk_id\x18) \x01(\x06R\n" +
 	"dataDiskId\x124\n" +
 	"\x16disk_creation_revision\x18* \x01(\x03R\x14diskCreationRevision\x127\n" +
-	"\fformer_disks\x18+ \x01(\v2\x14.regiondb.v1.DiskSetR\vformerDisks\"A\n" +
+	"\fformer_disks\x18+ \x01(\v2\x14.regiondb.v1.DiskSetR\vformerDisks\x12(\n" +
+	"\x10has_full_journal\x18, \x01(\bR\x0ehasFullJournal\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x12\n" +

@@ -204,6 +204,7 @@ func (s *selection) getPenalty(server *pb.Server) (sum penalty) {
 	addPenalty(server.IsDemoted() && (!hasCopy || s.request.IsNewFile), penaltySlow)
 	// Only one slow server keeps its copy of a file, so that the region has a successor.
 	addPenalty(server.IsDemoted() && !isLog && slices.ContainsFunc(s.members, (*pb.Server).IsDemoted), penaltySlow)
+	addPenalty(server.HasFullJournal && isLog && !hasCopy, penaltyFullDisk)
 	addPenalty(!hasCopy, penaltyNewCopy)
 	// A copy leaves a full disk only for a normal one. Otherwise nearly full disks would exchange copies for ever.
 	switch isFull := server.DiskState == pb.DiskState_DISK_STATE_FULL; {

@@ -207,7 +207,7 @@ func (w *Writer) handleReply(replied *attempt, index int, err error) {
 	if err != nil {
 		w.suspectReplica(replied.segment, index, err)
 		server := w.config.Directory.GetServer(replied.segment.replicas[index].ServerId)
-		if logstore.IsDiskFailure(err) && server.GetDiskState() == pb.DiskState_DISK_STATE_FULL {
+		if logstore.IsDiskFailure(err) && (server.GetDiskState() == pb.DiskState_DISK_STATE_FULL || server.GetHasFullJournal()) {
 			w.fullDiskFailureAt = time.Now()
 		}
 	}

@@ -69,6 +69,11 @@ var dataLossMutants = []mutant{
 		"server", "SecondRackWithOnlyFailedDisks",
 	},
 	{
+		"a full journal disk is not a failed one",
+		"server/disk_space.go", `s.getDiskFailure() != "", s.journalProbe.IsFull()`, `s.getDiskImpairment() != "", false`,
+		"server", "FullJournalsRefuseWrites",
+	},
+	{
 		"an unreachable rack is not awaited",
 		"replication/placement/placement.go", "!other.IsUnreachable &&", "",
 		"server", "UnreachableSecondRack",
@@ -129,8 +134,8 @@ var dataLossMutants = []mutant{
 		"replication/wal", "BatchToEachProcessOnce",
 	},
 	{
-		"a stopped process is revoked only if a majority of the coordinators answers",
-		"cluster/lease/supervisor.go", "== len(s.Coordinators)/2+1", "== 1",
+		"a stopped process is revoked only if the coordinators have a quorum",
+		"cluster/lease/supervisor.go", "if hasQuorum &&", "if (hasQuorum || true) &&",
 		"cluster/lease", "StoppedProcessKeepsItsLease",
 	},
 	{
