@@ -184,6 +184,26 @@ func TestReplacingEachDiskInTurnNeedsNoOperator(t *testing.T) {
 	})
 }
 
+func TestReplacedDisksOfOneRackNeedNoOperatorBesideAnotherRack(t *testing.T) {
+	for name, racks := range map[string][]string{"two racks": {"a", "b"}, "one rack": {"a"}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 6, Racks: racks}, 6, func(t *testing.T, f *fixture) {
+				names := []string{"server-1", "server-3", "server-5"}
+				for _, name := range names {
+					require.NoError(t, f.StopServer(name))
+				}
+				f.restartOnDisks(names, nil)
+				time.Sleep(10 * time.Second)
+				if len(racks) == 1 {
+					f.requireProposal(false, names...)
+				} else {
+					require.Empty(t, f.getStatus().Blockers)
+				}
+			})
+		})
+	}
+}
+
 func TestLastHolderOfAFileStaysProvisional(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
 		names, oldDisks := slices.Sorted(maps.Keys(f.Servers)), maps.Clone(f.Disks)

@@ -58,4 +58,9 @@ var diskMutants = []mutant{
 		"server/metastore_position.go", "s.metastore.GetKV(), stored.Position", "s.metastore.GetKV(), metastore.Position{}",
 		"server", "LacksTheirHistory",
 	},
+	{
+		"the disks of the only rack are not accepted together",
+		"coordinator/provisional_disks.go", "len(racks) > 1 || !hasOtherRack", "len(racks) > 1 || hasOtherRack && false",
+		"coordinator", "ReplacedDisksOfOneRack",
+	},
 }
