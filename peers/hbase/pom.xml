@@ -113,6 +113,15 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.2</version>
+        <configuration>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <!-- The adapter must not probe Google's metadata address. -->
+          <environmentVariables>
+            <NO_GCE_CHECK>true</NO_GCE_CHECK>
+            <GCE_METADATA_HOST>127.0.0.1:1</GCE_METADATA_HOST>
+            <CBT_ENABLE_DIRECTPATH>false</CBT_ENABLE_DIRECTPATH>
+          </environmentVariables>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
