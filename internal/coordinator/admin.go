@@ -75,6 +75,8 @@ func (a *admin) executeRequest(ctx context.Context, request *pb.AdminRequest) (*
 		if response.ClusterTime, err = a.getClusterTime(ctx, request.Table); err == nil {
 			response.ClusterTime.V3Revision, err = a.store.LoadV3Revision(ctx)
 		}
+	case *pb.AdminRequest_CheckHistory:
+		response.HistoryCheck, err = a.checkHistory(ctx, operation.CheckHistory)
 	case *pb.AdminRequest_RenewSnapshot:
 		response.TemporarySnapshot, err = a.renewSnapshot(operation.RenewSnapshot)
 	case *pb.AdminRequest_RenewTable:

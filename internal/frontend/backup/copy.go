@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -37,6 +38,11 @@ func Copy(ctx context.Context, source, destination *client.Client, tableName str
 		}
 		job.options.Progress.TotalBytes.Store(sumObjectSizes(listFiles(manifest)))
 		return job.holdImport(ctx, tableName, func(ctx context.Context, snapshot *pb.Snapshot) error {
+			// Release 0.5.0 reports a file of a later format as an outage, which would be retried without end.
+			if job.clusterVersion < clusterversion.V4 && exporter.clusterVersion >= clusterversion.V4 {
+				return fmt.Errorf("the source has cluster version %d, whose files the destination cannot read; upgrade the destination first, and run `regiondb upgrade finalize` there: %w",
+					exporter.clusterVersion, client.ErrInvalid)
+			}
 			if err := job.importSnapshot(ctx, snapshot); err != nil {
 				return err
 			}

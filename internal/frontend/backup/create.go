@@ -49,7 +49,10 @@ func Create(ctx context.Context, cluster *client.Client, tableName string, store
 	}
 	s := newSession(cluster, store, "backup", options)
 	err = s.holdManifest(ctx, tableName, func(ctx context.Context, manifest *pb.BackupManifest) (err error) {
-		if err := assignBackupTime(earlierBackups, manifest); err != nil {
+		if err := cmp.Or(checkSourceHistory(ctx, cluster, store, formatSource(manifest.ClusterId, tableName)), assignBackupTime(earlierBackups, manifest)); err != nil {
+			return err
+		}
+		if manifest.HistoryPosition, err = checkHistory(ctx, cluster, nil, ""); err != nil {
 			return err
 		}
 		created, err = s.writeBackup(ctx, manifest)

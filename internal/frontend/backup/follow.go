@@ -57,6 +57,8 @@ type follower struct {
 	schemaVersion atomic.Uint64
 	// clusterTime is the last answer of a coordinator leader, or nil.
 	clusterTime atomic.Pointer[consumer.ClusterTime]
+	// historyPosition is nil until a leader has reported one.
+	historyPosition atomic.Pointer[historyPosition]
 	// hasLeader is set if the last call of fetchClusterTime succeeded.
 	hasLeader atomic.Bool
 }
@@ -72,6 +74,15 @@ func Follow(ctx context.Context, cluster *client.Client, tableName string, store
 		err = checkDestination(ctx, store)
 	}
 	f := &follower{FollowOptions: options, cluster: cluster, store: store, tableName: tableName}
+	if err == nil {
+		err = f.Monitor.RetryTransient(ctx, func() error {
+			clusterID, err := extension.GetClusterID(cluster.Table(tableName), ctx)
+			if err != nil {
+				return err
+			}
+			return checkSourceHistory(ctx, cluster, store, formatSource(clusterID, tableName))
+		})
+	}
 	var base *pb.BackupManifest
 	if err == nil {
 		base, err = f.retrySelectStart(ctx, table.ID)
@@ -102,7 +113,12 @@ func (f *follower) fetchClusterTime(ctx context.Context) {
 	if err == nil {
 		f.clusterTime.Store(&now)
 	}
-	f.hasLeader.Store(err == nil)
+	if f.hasLeader.Store(err == nil); err != nil {
+		return
+	}
+	if position, _ := checkHistory(ctx, f.cluster, nil, ""); position != nil {
+		f.historyPosition.Store(&historyPosition{position.EpochId, position.Revision})
+	}
 }
 
 func describeFollowedTable(ctx context.Context, cluster *client.Client, tableName string) (client.TableInfo, error) {
@@ -305,6 +321,9 @@ func (f *follower) writeSegment(ctx context.Context) error {
 		f.header.ClockSteps = consumer.UniteTimeRanges(append(f.header.ClockSteps, now.ClockSteps...))
 		f.header.SkippedTimes = consumer.UniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))
 		f.header.ExpiryFreezes = now.ExpiryFreezes
+	}
+	if position := f.historyPosition.Load(); position != nil {
+		f.header.HistoryPosition = *position
 	}
 	content, err := encodeSegment(f.header, f.entries)
 	if err != nil {

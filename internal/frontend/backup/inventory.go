@@ -21,11 +21,15 @@ const deletionListPrefix = runningDirectory + "prune-"
 func drawDeletionListName() string { return fmt.Sprintf("%s%016x", deletionListPrefix, rand.Uint64()) }
 
 func writeDeletionList(ctx context.Context, store objectstore.Store, listName string, copyNames []string) error {
+	return writeBytes(ctx, store, listName, encodeDeletionList(copyNames))
+}
+
+func encodeDeletionList(copyNames []string) []byte {
 	var list strings.Builder
 	for _, name := range copyNames {
 		list.WriteString(name + "\n")
 	}
-	return writeBytes(ctx, store, listName, []byte(list.String()))
+	return []byte(list.String())
 }
 
 // copyState is ordered from the worst to the best.

@@ -62,13 +62,10 @@ func Prune(ctx context.Context, store objectstore.Store, keptCount int, isDryRun
 		if err := p.verifyReplacements(ctx, plan); err != nil {
 			return Pruned{}, fmt.Errorf("nothing was deleted, because a kept backup cannot be restored; back up again, or delete backups/ID of the damaged one: %w", err)
 		}
-		if plan, err = p.deleteGarbage(ctx, plan); err != nil {
+		if plan, err = p.deleteGarbage(ctx, plan, segments); err != nil {
 			return Pruned{}, err
 		}
-		deleteSegment := func(ctx context.Context, object objectstore.Object) error {
-			return deleteObject(ctx, store, object.Name)
-		}
-		if err := visitConcurrently(ctx, deletionConcurrency, segments, deleteSegment); err != nil {
+		if err := p.deleteObjects(ctx, segments); err != nil {
 			return Pruned{}, err
 		}
 	}
@@ -300,17 +297,47 @@ func (p *pruner) verifyReplacements(ctx context.Context, plan garbage) error {
 	return verifyCopies(ctx, p.store, copies, &Progress{})
 }
 
+func (p *pruner) deleteObjects(ctx context.Context, objects []objectstore.Object) error {
+	return visitConcurrently(ctx, deletionConcurrency, objects, func(ctx context.Context, object objectstore.Object) error {
+		return deleteObject(ctx, p.store, object.Name)
+	})
+}
+
+func (p *pruner) listExpiredObjects() (objects []objectstore.Object) {
+	for _, stored := range p.expired {
+		objects = append(objects, stored.Object)
+	}
+	return objects
+}
+
+// condemnFiles writes the deletion list. The location may be full, so after a failed attempt it
+// deletes the expired manifests and the unneeded segments, which need no list.
+func (p *pruner) condemnFiles(ctx context.Context, plan garbage, segments []objectstore.Object) error {
+	names := slices.Collect(maps.Keys(plan.files))
+	err := putChecksummed(ctx, p.store, p.listName, encodeDeletionList(names))
+	if err == nil {
+		return nil
+	}
+	if rpc.GetCode(err) == rpc.CodeUnavailable {
+		if _, err = p.findGarbage(ctx); err == nil { // The kept backups are still complete.
+			err = p.deleteObjects(ctx, append(p.listExpiredObjects(), segments...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writeDeletionList(ctx, p.store, p.listName, names)
+}
+
 // deleteGarbage condemns the files of plan, and deletes those that are still garbage then.
-func (p *pruner) deleteGarbage(ctx context.Context, plan garbage) (garbage, error) {
-	err := writeDeletionList(ctx, p.store, p.listName, slices.Collect(maps.Keys(plan.files)))
+func (p *pruner) deleteGarbage(ctx context.Context, plan garbage, segments []objectstore.Object) (garbage, error) {
+	err := p.condemnFiles(ctx, plan, segments)
 	var confirmed garbage
 	if err == nil {
 		confirmed, err = p.findGarbage(ctx)
 	}
 	if err == nil {
-		err = visitConcurrently(ctx, deletionConcurrency, p.expired, func(ctx context.Context, stored storedManifest) error {
-			return deleteObject(ctx, p.store, stored.Name)
-		})
+		err = p.deleteObjects(ctx, p.listExpiredObjects())
 	}
 	if err != nil { // No deletion of a file was sent.
 		runCleanup(ctx, func(ctx context.Context) error { return deleteObject(ctx, p.store, p.listName) })

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -56,7 +57,10 @@ func planReplay(ctx context.Context, store objectstore.Store, selected *pb.Backu
 	covered := tree.findCoverage(selected)
 	switch {
 	case !options.At.IsZero():
-		if covered, err = findInstant(ctx, store, tree, selected, options); err != nil {
+		if covered, err = findInstant(ctx, store, tree, selected, options); err == nil {
+			covered, err = omitDamagedEnd(ctx, store, tree, covered, options.At.UnixMicro())
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 	case covered.hasGap:
@@ -100,11 +104,28 @@ func findInstant(ctx context.Context, store objectstore.Store, tree segmentTree,
 		consumer.FormatTime(instant), pointintime.ErrNotCovered, store)
 }
 
+// omitDamagedEnd returns covered without its last segments while they are damaged, and instant does not need them.
+func omitDamagedEnd(ctx context.Context, store objectstore.Store, tree segmentTree, covered coverage, instant int64) (coverage, error) {
+	for {
+		_, _, err := readSegment(ctx, store, covered.last)
+		if rpc.GetCode(err) != rpc.CodeCorrupt {
+			return covered, err
+		}
+		tree = tree.removeSegments(func(s *segment) bool { return s.id == covered.last.id })
+		covered = tree.findCoverage(covered.manifest)
+		if _, lastTime, isCovered := covered.getTimes(); !isCovered || lastTime < instant {
+			return covered, fmt.Errorf("%w; choose an earlier instant with --at", err)
+		}
+	}
+}
+
 // selectEnd reads the last segment, because a clock step is known only after the instants in it.
 // It selects no path if the backup is later than the segments.
 func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time.Time) error {
 	header, _, err := readSegment(ctx, r.store, covered.last)
-	if err != nil {
+	if rpc.GetCode(err) == rpc.CodeCorrupt && covered.last.parent != nil {
+		return fmt.Errorf("%w; --at %s restores the state before that segment", err, consumer.FormatTime(covered.last.parent.watermark))
+	} else if err != nil {
 		return err
 	}
 	r.instant, r.maxExpiryTime = covered.last.watermark, header.ExpiryBound.GetMaxExpiryTime(covered.manifest.Parts[0])

@@ -56,11 +56,15 @@ type segmentHeader struct {
 	ExpiryBound consumer.ExpiryBound `json:"expiry_bound,omitzero"`
 	// Definition is nil if a release up to 0.4.0 wrote the segment.
 	Definition *tableDefinition `json:"definition,omitempty"`
+	// HistoryPosition is the last one that a leader has reported. Releases up to 0.6.0 omit it.
+	HistoryPosition historyPosition `json:"history_position,omitzero"`
 }
 
 // hashSource shortens the CLUSTER-TABLE of a backup's id.
-func hashSource(id string) uint64 {
-	digest := sha256.Sum256([]byte(idPattern.FindStringSubmatch(id)[1]))
+func hashSource(id string) uint64 { return hashSourceName(idPattern.FindStringSubmatch(id)[1]) }
+
+func hashSourceName(source string) uint64 {
+	digest := sha256.Sum256([]byte(source))
 	return binary.BigEndian.Uint64(digest[:])
 }
 

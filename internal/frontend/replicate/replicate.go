@@ -60,6 +60,9 @@ func Run(ctx context.Context, source, destination *client.Client, tableName stri
 	if _, err := destination.ListTables(ctx); err != nil {
 		return fmt.Errorf("destination cluster: %w", err)
 	}
+	if err := options.Monitor.RetryTransient(ctx, func() error { return checkDirection(ctx, source, destination, sourceInfo) }); err != nil {
+		return err
+	}
 	r := &replicator{Options: options, source: source, destination: destination, tableName: tableName, isSourceCopy: sourceInfo.IsFollower, ownTokens: map[uint64]bool{}}
 	err = r.Monitor.RetryTransient(ctx, func() error {
 		writer, err := r.acquireCopy(ctx)

@@ -81,6 +81,7 @@ type AdminRequest struct {
 	//	*AdminRequest_ForgetConsumer
 	//	*AdminRequest_GetClusterTime
 	//	*AdminRequest_RecordImport
+	//	*AdminRequest_CheckHistory
 	//	*AdminRequest_GetQuorumStatus
 	//	*AdminRequest_DeclareGone
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
@@ -523,6 +524,15 @@ func (x *AdminRequest) GetRecordImport() *RecordImport {
 	return nil
 }
 
+func (x *AdminRequest) GetCheckHistory() *HistoryPosition {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_CheckHistory); ok {
+			return x.CheckHistory
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetGetQuorumStatus() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_GetQuorumStatus); ok {
@@ -702,6 +712,10 @@ type AdminRequest_RecordImport struct {
 	RecordImport *RecordImport `protobuf:"bytes,90,opt,name=record_import,json=recordImport,proto3,oneof"`
 }
 
+type AdminRequest_CheckHistory struct {
+	CheckHistory *HistoryPosition `protobuf:"bytes,91,opt,name=check_history,json=checkHistory,proto3,oneof"`
+}
+
 type AdminRequest_GetQuorumStatus struct {
 	// These two need no leader.
 	GetQuorumStatus *Empty `protobuf:"bytes,17,opt,name=get_quorum_status,json=getQuorumStatus,proto3,oneof"`
@@ -787,6 +801,8 @@ func (*AdminRequest_GetClusterTime) isAdminRequest_Operation() {}
 
 func (*AdminRequest_RecordImport) isAdminRequest_Operation() {}
 
+func (*AdminRequest_CheckHistory) isAdminRequest_Operation() {}
+
 func (*AdminRequest_GetQuorumStatus) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeclareGone) isAdminRequest_Operation() {}
@@ -870,7 +886,8 @@ type AdminResponse struct {
 	StartRevision int64        `protobuf:"varint,31,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	ClusterTime   *ClusterTime `protobuf:"bytes,32,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// Of purge_deleted: no disk has a change of the table from before this cluster time. Zero if unknown.
-	FirstChangeTime int64 `protobuf:"varint,33,opt,name=first_change_time,json=firstChangeTime,proto3" json:"first_change_time,omitempty"`
+	FirstChangeTime int64         `protobuf:"varint,33,opt,name=first_change_time,json=firstChangeTime,proto3" json:"first_change_time,omitempty"`
+	HistoryCheck    *HistoryCheck `protobuf:"bytes,60,opt,name=history_check,json=historyCheck,proto3" json:"history_check,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -987,6 +1004,13 @@ func (x *AdminResponse) GetFirstChangeTime() int64 {
 		return x.FirstChangeTime
 	}
 	return 0
+}
+
+func (x *AdminResponse) GetHistoryCheck() *HistoryCheck {
+	if x != nil {
+		return x.HistoryCheck
+	}
+	return nil
 }
 
 // ClusterTime has the current time, and its steps since the creation of the request's table, if it names one.
@@ -3291,7 +3315,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x17regiondb/v1/lease.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xba\x16\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x17regiondb/v1/lease.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xff\x16\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -3346,7 +3370,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"renewTable\x12)\n" +
 	"\x0fforget_consumer\x18M \x01(\tH\x00R\x0eforgetConsumer\x12>\n" +
 	"\x10get_cluster_time\x18N \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0egetClusterTime\x12@\n" +
-	"\rrecord_import\x18Z \x01(\v2\x19.regiondb.v1.RecordImportH\x00R\frecordImport\x12@\n" +
+	"\rrecord_import\x18Z \x01(\v2\x19.regiondb.v1.RecordImportH\x00R\frecordImport\x12C\n" +
+	"\rcheck_history\x18[ \x01(\v2\x1c.regiondb.v1.HistoryPositionH\x00R\fcheckHistory\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
 	"\toperationB\x11\n" +
@@ -3355,7 +3380,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12/\n" +
 	"\x03run\x18\x02 \x01(\v2\x1d.regiondb.v1.UnfinishedImportR\x03run\x12\x1f\n" +
 	"\vis_finished\x18\x03 \x01(\bR\n" +
-	"isFinished\"\xa5\x05\n" +
+	"isFinished\"\xe5\x05\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
@@ -3369,7 +3394,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0fsnapshot_cursor\x18\x1e \x01(\v2\x1b.regiondb.v1.SnapshotCursorR\x0esnapshotCursor\x12%\n" +
 	"\x0estart_revision\x18\x1f \x01(\x03R\rstartRevision\x12;\n" +
 	"\fcluster_time\x18  \x01(\v2\x18.regiondb.v1.ClusterTimeR\vclusterTime\x12*\n" +
-	"\x11first_change_time\x18! \x01(\x03R\x0ffirstChangeTime\"\xc6\x01\n" +
+	"\x11first_change_time\x18! \x01(\x03R\x0ffirstChangeTime\x12>\n" +
+	"\rhistory_check\x18< \x01(\v2\x19.regiondb.v1.HistoryCheckR\fhistoryCheck\"\xc6\x01\n" +
 	"\vClusterTime\x12+\n" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12+\n" +
 	"\x05steps\x18\x02 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\x12<\n" +
@@ -3644,24 +3670,26 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*BeginRestore)(nil),         // 44: regiondb.v1.BeginRestore
 	(*RenewSnapshot)(nil),        // 45: regiondb.v1.RenewSnapshot
 	(*DeletionSummary)(nil),      // 46: regiondb.v1.DeletionSummary
-	(*UnfinishedImport)(nil),     // 47: regiondb.v1.UnfinishedImport
-	(*SnapshotStatus)(nil),       // 48: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),          // 49: regiondb.v1.AuditRecord
-	(*TemporarySnapshot)(nil),    // 50: regiondb.v1.TemporarySnapshot
-	(*RestoreResult)(nil),        // 51: regiondb.v1.RestoreResult
-	(*SnapshotCursor)(nil),       // 52: regiondb.v1.SnapshotCursor
-	(*TimeStep)(nil),             // 53: regiondb.v1.TimeStep
-	(*Family)(nil),               // 54: regiondb.v1.Family
-	(*ClockAdvance)(nil),         // 55: regiondb.v1.ClockAdvance
-	(Server_State)(0),            // 56: regiondb.v1.Server.State
-	(Right)(0),                   // 57: regiondb.v1.Right
-	(*Route)(nil),                // 58: regiondb.v1.Route
-	(*RegionReport)(nil),         // 59: regiondb.v1.RegionReport
-	(*Server)(nil),               // 60: regiondb.v1.Server
-	(*NodeVersion)(nil),          // 61: regiondb.v1.NodeVersion
-	(*RetentionStatus)(nil),      // 62: regiondb.v1.RetentionStatus
-	(*ClientUsage)(nil),          // 63: regiondb.v1.ClientUsage
-	(*CompactionReport)(nil),     // 64: regiondb.v1.CompactionReport
+	(*HistoryPosition)(nil),      // 47: regiondb.v1.HistoryPosition
+	(*UnfinishedImport)(nil),     // 48: regiondb.v1.UnfinishedImport
+	(*SnapshotStatus)(nil),       // 49: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),          // 50: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil),    // 51: regiondb.v1.TemporarySnapshot
+	(*RestoreResult)(nil),        // 52: regiondb.v1.RestoreResult
+	(*SnapshotCursor)(nil),       // 53: regiondb.v1.SnapshotCursor
+	(*HistoryCheck)(nil),         // 54: regiondb.v1.HistoryCheck
+	(*TimeStep)(nil),             // 55: regiondb.v1.TimeStep
+	(*Family)(nil),               // 56: regiondb.v1.Family
+	(*ClockAdvance)(nil),         // 57: regiondb.v1.ClockAdvance
+	(Server_State)(0),            // 58: regiondb.v1.Server.State
+	(Right)(0),                   // 59: regiondb.v1.Right
+	(*Route)(nil),                // 60: regiondb.v1.Route
+	(*RegionReport)(nil),         // 61: regiondb.v1.RegionReport
+	(*Server)(nil),               // 62: regiondb.v1.Server
+	(*NodeVersion)(nil),          // 63: regiondb.v1.NodeVersion
+	(*RetentionStatus)(nil),      // 64: regiondb.v1.RetentionStatus
+	(*ClientUsage)(nil),          // 65: regiondb.v1.ClientUsage
+	(*CompactionReport)(nil),     // 66: regiondb.v1.CompactionReport
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	8,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
@@ -3696,57 +3724,59 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	40, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
 	40, // 30: regiondb.v1.AdminRequest.get_cluster_time:type_name -> regiondb.v1.Empty
 	1,  // 31: regiondb.v1.AdminRequest.record_import:type_name -> regiondb.v1.RecordImport
-	40, // 32: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	17, // 33: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	47, // 34: regiondb.v1.RecordImport.run:type_name -> regiondb.v1.UnfinishedImport
-	20, // 35: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	25, // 36: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	48, // 37: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	49, // 38: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	50, // 39: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	51, // 40: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
-	52, // 41: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
-	3,  // 42: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
-	53, // 43: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
-	53, // 44: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
-	18, // 45: regiondb.v1.DeclarationScope.proposal:type_name -> regiondb.v1.DeclarationProposal
-	54, // 46: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	34, // 47: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	54, // 48: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	35, // 49: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	36, // 50: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	10, // 51: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
-	37, // 52: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
-	55, // 53: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
-	56, // 54: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	17, // 55: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
-	57, // 56: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	58, // 57: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	59, // 58: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	60, // 59: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	61, // 60: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
-	23, // 61: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
-	22, // 62: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	21, // 63: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	23, // 64: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	41, // 65: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	18, // 66: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
-	62, // 67: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	31, // 68: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	63, // 69: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	27, // 70: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
-	28, // 71: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
-	29, // 72: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
-	26, // 73: regiondb.v1.ClusterStatus.hot_keys:type_name -> regiondb.v1.HotKey
-	38, // 74: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
-	32, // 75: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	39, // 76: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	64, // 77: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	47, // 32: regiondb.v1.AdminRequest.check_history:type_name -> regiondb.v1.HistoryPosition
+	40, // 33: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	17, // 34: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	48, // 35: regiondb.v1.RecordImport.run:type_name -> regiondb.v1.UnfinishedImport
+	20, // 36: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	25, // 37: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	49, // 38: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	50, // 39: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	51, // 40: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	52, // 41: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
+	53, // 42: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
+	3,  // 43: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
+	54, // 44: regiondb.v1.AdminResponse.history_check:type_name -> regiondb.v1.HistoryCheck
+	55, // 45: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
+	55, // 46: regiondb.v1.ClusterTime.expiry_freezes:type_name -> regiondb.v1.TimeStep
+	18, // 47: regiondb.v1.DeclarationScope.proposal:type_name -> regiondb.v1.DeclarationProposal
+	56, // 48: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	34, // 49: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	56, // 50: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	35, // 51: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	36, // 52: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	10, // 53: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
+	37, // 54: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
+	57, // 55: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
+	58, // 56: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	17, // 57: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
+	59, // 58: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	60, // 59: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	61, // 60: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	62, // 61: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	63, // 62: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
+	23, // 63: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
+	22, // 64: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	21, // 65: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	23, // 66: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	41, // 67: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	18, // 68: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
+	64, // 69: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	31, // 70: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	65, // 71: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	27, // 72: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
+	28, // 73: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
+	29, // 74: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
+	26, // 75: regiondb.v1.ClusterStatus.hot_keys:type_name -> regiondb.v1.HotKey
+	38, // 76: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
+	32, // 77: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	39, // 78: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	66, // 79: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -3799,6 +3829,7 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_ForgetConsumer)(nil),
 		(*AdminRequest_GetClusterTime)(nil),
 		(*AdminRequest_RecordImport)(nil),
+		(*AdminRequest_CheckHistory)(nil),
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}

@@ -34,8 +34,10 @@ type BackupManifest struct {
 	Parts []*SnapshotPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The version at which the snapshot was taken. Zero if a release up to 0.5.0 wrote the manifest.
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the cluster after the snapshot. Releases up to 0.6.0 omit it.
+	HistoryPosition *HistoryPosition `protobuf:"bytes,7,opt,name=history_position,json=historyPosition,proto3" json:"history_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -110,6 +112,119 @@ func (x *BackupManifest) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *BackupManifest) GetHistoryPosition() *HistoryPosition {
+	if x != nil {
+		return x.HistoryPosition
+	}
+	return nil
+}
+
+// HistoryPosition is a revision of the metastore, with the epoch in which it was read. Every history contains the zero value.
+type HistoryPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EpochId       uint64                 `protobuf:"fixed64,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPosition) Reset() {
+	*x = HistoryPosition{}
+	mi := &file_regiondb_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPosition) ProtoMessage() {}
+
+func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
+func (*HistoryPosition) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HistoryPosition) GetEpochId() uint64 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
+}
+
+func (x *HistoryPosition) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// HistoryCheck answers whether the cluster has passed through a HistoryPosition.
+type HistoryCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Current       *HistoryPosition       `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`
+	IsInHistory   bool                   `protobuf:"varint,2,opt,name=is_in_history,json=isInHistory,proto3" json:"is_in_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryCheck) Reset() {
+	*x = HistoryCheck{}
+	mi := &file_regiondb_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryCheck) ProtoMessage() {}
+
+func (x *HistoryCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryCheck.ProtoReflect.Descriptor instead.
+func (*HistoryCheck) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryCheck) GetCurrent() *HistoryPosition {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *HistoryCheck) GetIsInHistory() bool {
+	if x != nil {
+		return x.IsInHistory
+	}
+	return false
+}
+
 // BeginRestore creates a temporary snapshot in STATE_IMPORTING. If the request names a
 // table, the snapshot must be restorable into it.
 type BeginRestore struct {
@@ -124,7 +239,7 @@ type BeginRestore struct {
 
 func (x *BeginRestore) Reset() {
 	*x = BeginRestore{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[1]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -136,7 +251,7 @@ func (x *BeginRestore) String() string {
 func (*BeginRestore) ProtoMessage() {}
 
 func (x *BeginRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[1]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -149,7 +264,7 @@ func (x *BeginRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestore.ProtoReflect.Descriptor instead.
 func (*BeginRestore) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{1}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginRestore) GetSnapshotName() string {
@@ -185,7 +300,7 @@ type RenewSnapshot struct {
 
 func (x *RenewSnapshot) Reset() {
 	*x = RenewSnapshot{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[2]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +312,7 @@ func (x *RenewSnapshot) String() string {
 func (*RenewSnapshot) ProtoMessage() {}
 
 func (x *RenewSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[2]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +325,7 @@ func (x *RenewSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSnapshot.ProtoReflect.Descriptor instead.
 func (*RenewSnapshot) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewSnapshot) GetName() string {
@@ -241,7 +356,7 @@ type TemporarySnapshot struct {
 
 func (x *TemporarySnapshot) Reset() {
 	*x = TemporarySnapshot{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[3]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +368,7 @@ func (x *TemporarySnapshot) String() string {
 func (*TemporarySnapshot) ProtoMessage() {}
 
 func (x *TemporarySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[3]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +381,7 @@ func (x *TemporarySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TemporarySnapshot.ProtoReflect.Descriptor instead.
 func (*TemporarySnapshot) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TemporarySnapshot) GetSnapshot() *Snapshot {
@@ -313,7 +428,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[4]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +440,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[4]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +453,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Bucket) GetEndpointUrl() string {
@@ -411,7 +526,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[5]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +538,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[5]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +551,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferRequest) GetBucket() *Bucket {
@@ -527,7 +642,7 @@ type ExportFile struct {
 
 func (x *ExportFile) Reset() {
 	*x = ExportFile{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[6]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +654,7 @@ func (x *ExportFile) String() string {
 func (*ExportFile) ProtoMessage() {}
 
 func (x *ExportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[6]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +667,7 @@ func (x *ExportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportFile.ProtoReflect.Descriptor instead.
 func (*ExportFile) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportFile) GetPartId() uint64 {
@@ -580,7 +695,7 @@ type VerifyObject struct {
 
 func (x *VerifyObject) Reset() {
 	*x = VerifyObject{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +707,7 @@ func (x *VerifyObject) String() string {
 func (*VerifyObject) ProtoMessage() {}
 
 func (x *VerifyObject) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[7]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +720,7 @@ func (x *VerifyObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyObject.ProtoReflect.Descriptor instead.
 func (*VerifyObject) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VerifyObject) GetName() string {
@@ -636,7 +751,7 @@ type ImportParts struct {
 
 func (x *ImportParts) Reset() {
 	*x = ImportParts{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +763,7 @@ func (x *ImportParts) String() string {
 func (*ImportParts) ProtoMessage() {}
 
 func (x *ImportParts) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[8]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +776,7 @@ func (x *ImportParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportParts.ProtoReflect.Descriptor instead.
 func (*ImportParts) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportParts) GetParts() []*SnapshotPart {
@@ -702,7 +817,7 @@ type TransferReply struct {
 
 func (x *TransferReply) Reset() {
 	*x = TransferReply{}
-	mi := &file_regiondb_v1_backup_proto_msgTypes[9]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +829,7 @@ func (x *TransferReply) String() string {
 func (*TransferReply) ProtoMessage() {}
 
 func (x *TransferReply) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_backup_proto_msgTypes[9]
+	mi := &file_regiondb_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +842,7 @@ func (x *TransferReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferReply.ProtoReflect.Descriptor instead.
 func (*TransferReply) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferReply) GetTransferId() uint64 {
@@ -769,7 +884,7 @@ var File_regiondb_v1_backup_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18regiondb/v1/backup.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\x87\x02\n" +
+	"\x18regiondb/v1/backup.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xd0\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -777,7 +892,14 @@ const file_regiondb_v1_backup_proto_rawDesc = "" +
 	"\x05table\x18\x03 \x01(\v2\x12.regiondb.v1.TableR\x05table\x12+\n" +
 	"\x11unix_microseconds\x18\x04 \x01(\x03R\x10unixMicroseconds\x12/\n" +
 	"\x05parts\x18\x05 \x03(\v2\x19.regiondb.v1.SnapshotPartR\x05parts\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"|\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12G\n" +
+	"\x10history_position\x18\a \x01(\v2\x1c.regiondb.v1.HistoryPositionR\x0fhistoryPosition\"H\n" +
+	"\x0fHistoryPosition\x12\x19\n" +
+	"\bepoch_id\x18\x01 \x01(\x06R\aepochId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"j\n" +
+	"\fHistoryCheck\x126\n" +
+	"\acurrent\x18\x01 \x01(\v2\x1c.regiondb.v1.HistoryPositionR\acurrent\x12\"\n" +
+	"\ris_in_history\x18\x02 \x01(\bR\visInHistory\"|\n" +
 	"\fBeginRestore\x12#\n" +
 	"\rsnapshot_name\x18\x01 \x01(\tR\fsnapshotName\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.regiondb.v1.TableR\x05table\x12\x1d\n" +
@@ -846,42 +968,46 @@ func file_regiondb_v1_backup_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_backup_proto_rawDescData
 }
 
-var file_regiondb_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_regiondb_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_regiondb_v1_backup_proto_goTypes = []any{
 	(*BackupManifest)(nil),    // 0: regiondb.v1.BackupManifest
-	(*BeginRestore)(nil),      // 1: regiondb.v1.BeginRestore
-	(*RenewSnapshot)(nil),     // 2: regiondb.v1.RenewSnapshot
-	(*TemporarySnapshot)(nil), // 3: regiondb.v1.TemporarySnapshot
-	(*Bucket)(nil),            // 4: regiondb.v1.Bucket
-	(*TransferRequest)(nil),   // 5: regiondb.v1.TransferRequest
-	(*ExportFile)(nil),        // 6: regiondb.v1.ExportFile
-	(*VerifyObject)(nil),      // 7: regiondb.v1.VerifyObject
-	(*ImportParts)(nil),       // 8: regiondb.v1.ImportParts
-	(*TransferReply)(nil),     // 9: regiondb.v1.TransferReply
-	nil,                       // 10: regiondb.v1.TransferRequest.CopyIdsEntry
-	(*Table)(nil),             // 11: regiondb.v1.Table
-	(*SnapshotPart)(nil),      // 12: regiondb.v1.SnapshotPart
-	(*Snapshot)(nil),          // 13: regiondb.v1.Snapshot
-	(*Server)(nil),            // 14: regiondb.v1.Server
+	(*HistoryPosition)(nil),   // 1: regiondb.v1.HistoryPosition
+	(*HistoryCheck)(nil),      // 2: regiondb.v1.HistoryCheck
+	(*BeginRestore)(nil),      // 3: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),     // 4: regiondb.v1.RenewSnapshot
+	(*TemporarySnapshot)(nil), // 5: regiondb.v1.TemporarySnapshot
+	(*Bucket)(nil),            // 6: regiondb.v1.Bucket
+	(*TransferRequest)(nil),   // 7: regiondb.v1.TransferRequest
+	(*ExportFile)(nil),        // 8: regiondb.v1.ExportFile
+	(*VerifyObject)(nil),      // 9: regiondb.v1.VerifyObject
+	(*ImportParts)(nil),       // 10: regiondb.v1.ImportParts
+	(*TransferReply)(nil),     // 11: regiondb.v1.TransferReply
+	nil,                       // 12: regiondb.v1.TransferRequest.CopyIdsEntry
+	(*Table)(nil),             // 13: regiondb.v1.Table
+	(*SnapshotPart)(nil),      // 14: regiondb.v1.SnapshotPart
+	(*Snapshot)(nil),          // 15: regiondb.v1.Snapshot
+	(*Server)(nil),            // 16: regiondb.v1.Server
 }
 var file_regiondb_v1_backup_proto_depIdxs = []int32{
-	11, // 0: regiondb.v1.BackupManifest.table:type_name -> regiondb.v1.Table
-	12, // 1: regiondb.v1.BackupManifest.parts:type_name -> regiondb.v1.SnapshotPart
-	11, // 2: regiondb.v1.BeginRestore.table:type_name -> regiondb.v1.Table
-	13, // 3: regiondb.v1.TemporarySnapshot.snapshot:type_name -> regiondb.v1.Snapshot
-	14, // 4: regiondb.v1.TemporarySnapshot.servers:type_name -> regiondb.v1.Server
-	12, // 5: regiondb.v1.TemporarySnapshot.parts:type_name -> regiondb.v1.SnapshotPart
-	4,  // 6: regiondb.v1.TransferRequest.bucket:type_name -> regiondb.v1.Bucket
-	6,  // 7: regiondb.v1.TransferRequest.export_file:type_name -> regiondb.v1.ExportFile
-	8,  // 8: regiondb.v1.TransferRequest.import_parts:type_name -> regiondb.v1.ImportParts
-	7,  // 9: regiondb.v1.TransferRequest.verify_object:type_name -> regiondb.v1.VerifyObject
-	10, // 10: regiondb.v1.TransferRequest.copy_ids:type_name -> regiondb.v1.TransferRequest.CopyIdsEntry
-	12, // 11: regiondb.v1.ImportParts.parts:type_name -> regiondb.v1.SnapshotPart
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 0: regiondb.v1.BackupManifest.table:type_name -> regiondb.v1.Table
+	14, // 1: regiondb.v1.BackupManifest.parts:type_name -> regiondb.v1.SnapshotPart
+	1,  // 2: regiondb.v1.BackupManifest.history_position:type_name -> regiondb.v1.HistoryPosition
+	1,  // 3: regiondb.v1.HistoryCheck.current:type_name -> regiondb.v1.HistoryPosition
+	13, // 4: regiondb.v1.BeginRestore.table:type_name -> regiondb.v1.Table
+	15, // 5: regiondb.v1.TemporarySnapshot.snapshot:type_name -> regiondb.v1.Snapshot
+	16, // 6: regiondb.v1.TemporarySnapshot.servers:type_name -> regiondb.v1.Server
+	14, // 7: regiondb.v1.TemporarySnapshot.parts:type_name -> regiondb.v1.SnapshotPart
+	6,  // 8: regiondb.v1.TransferRequest.bucket:type_name -> regiondb.v1.Bucket
+	8,  // 9: regiondb.v1.TransferRequest.export_file:type_name -> regiondb.v1.ExportFile
+	10, // 10: regiondb.v1.TransferRequest.import_parts:type_name -> regiondb.v1.ImportParts
+	9,  // 11: regiondb.v1.TransferRequest.verify_object:type_name -> regiondb.v1.VerifyObject
+	12, // 12: regiondb.v1.TransferRequest.copy_ids:type_name -> regiondb.v1.TransferRequest.CopyIdsEntry
+	14, // 13: regiondb.v1.ImportParts.parts:type_name -> regiondb.v1.SnapshotPart
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_backup_proto_init() }
@@ -891,8 +1017,8 @@ func file_regiondb_v1_backup_proto_init() {
 	}
 	file_regiondb_v1_metadata_proto_init()
 	file_regiondb_v1_snapshot_proto_init()
-	file_regiondb_v1_backup_proto_msgTypes[2].OneofWrappers = []any{}
-	file_regiondb_v1_backup_proto_msgTypes[5].OneofWrappers = []any{
+	file_regiondb_v1_backup_proto_msgTypes[4].OneofWrappers = []any{}
+	file_regiondb_v1_backup_proto_msgTypes[7].OneofWrappers = []any{
 		(*TransferRequest_ExportFile)(nil),
 		(*TransferRequest_ImportParts)(nil),
 		(*TransferRequest_VerifyObject)(nil),
@@ -903,7 +1029,7 @@ func file_regiondb_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_backup_proto_rawDesc), len(file_regiondb_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

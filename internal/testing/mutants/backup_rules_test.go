@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, backupMutants...) }
 
 var backupMutants = []mutant{
 	{
+		"backup: a copy of a cluster's disks does not continue its backups",
+		"cluster/metastore/history_position.go", "isInHistory || earlier.Revision == 0", "isInHistory || earlier.Revision >= 0",
+		"frontend/backup", "ObjectsFromCopyOfTheDisks",
+	},
+	{
 		"a backup copies no damaged replica",
 		"protocol/backupfile/backupfile.go", "checksum != t.file.Checksum", "false",
 		"frontend/backup", "BackupCopiesOnlyAnIntactReplica",

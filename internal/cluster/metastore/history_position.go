@@ -1,0 +1,22 @@
+package metastore
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// CheckPosition returns the current position, and whether the history has passed through earlier. Unlike
+// a HistoryGuard, it accepts no unknown epoch after a forced start: a copy of the disks can be started so too.
+func (s *Store) CheckPosition(ctx context.Context, earlier Position) (current Position, isInHistory bool, _ error) {
+	result, err := CommitTxn(ctx, s.kv, &Txn{Reads: []string{epochKey, FormatKey(endedEpochPrefix, earlier.EpochID), forcedStartKey}})
+	if err != nil {
+		return current, false, err
+	}
+	epoch, endRevision := &pb.Counter{}, result.Entries[1].Revision
+	if result.Entries[0].Revision != 0 {
+		err = DecodeValue(result.Entries[0], epoch)
+	}
+	isInHistory = earlier.EpochID == epoch.Value || (endRevision != 0 && earlier.Revision < max(endRevision, result.Entries[2].Revision))
+	return Position{epoch.Value, result.Revision}, isInHistory || earlier.Revision == 0, err
+}

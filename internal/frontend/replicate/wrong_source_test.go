@@ -1,0 +1,38 @@
+package replicate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+func TestWrongClustersEndNoRunningReplication(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		result, third := f.startProcess(), startSite(f.T, memcluster.Options{})
+		require.NoError(f, third.client.CreateTable(f.Context(), client.TableSpec{Name: tableName, Families: []client.Family{{Name: "a"}}, ChangeRetention: time.Minute}))
+		for _, sites := range [][2]site{{f.destination, f.destination}, {f.source, f.source}, {f.destination, f.source}, {third, f.destination}} {
+			err := Run(f.Context(), sites[0].client, sites[1].client, tableName, newOptions(true))
+			require.ErrorContains(f, err, "check --cluster and --to")
+			require.NotContains(f, err.Error(), "drop it")
+		}
+		f.putRow(f.source.table, "1", "later")
+		time.Sleep(3 * time.Second)
+		require.Empty(f, result)
+		f.requireEqualTables()
+	})
+}
+
+func TestFirstCopyToEarlierClusterVersionIsRefusedBeforeItsTransfer(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.destination = startSite(f.T, memcluster.Options{ClusterVersion: clusterversion.V3})
+		require.ErrorContains(f, f.runOnce(), "upgrade the destination first")
+		f.destination.FinalizeUpgrade()
+		require.NoError(f, f.runOnce())
+		f.requireEqualTables()
+	})
+}
