@@ -21,12 +21,17 @@ const (
 	// earlierExecutableVariable names the binary of earlierRelease, which .ci/upgrade builds.
 	earlierExecutableVariable = "REGIONDB_EARLIER_BINARY"
 	earlierRelease            = "0.5.0"
+	// sameVersionExecutableVariable names that of sameVersionRelease, which has this tree's cluster version.
+	sameVersionExecutableVariable = "REGIONDB_SAME_VERSION_BINARY"
+	sameVersionRelease            = "0.6.0"
 )
 
-func getEarlierExecutable(t *testing.T) string {
-	path := os.Getenv(earlierExecutableVariable)
+func getEarlierExecutable(t *testing.T) string { return getExecutable(t, earlierExecutableVariable) }
+
+func getExecutable(t *testing.T, variable string) string {
+	path := os.Getenv(variable)
 	if path == "" {
-		t.Skip(earlierExecutableVariable + " is not set; .ci/upgrade runs this test")
+		t.Skip(variable + " is not set; .ci/upgrade runs this test")
 	}
 	return path
 }
@@ -38,7 +43,7 @@ func runExecutable(t *testing.T, executable string, arguments ...string) string 
 	return string(output)
 }
 
-func listVersions(t *testing.T, administrator *client.Client) (clusterVersion clusterversion.Version, releases map[string]string) {
+func listVersions(t testing.TB, administrator *client.Client) (clusterVersion clusterversion.Version, releases map[string]string) {
 	status, err := administrator.GetStatus(t.Context())
 	require.NoError(t, err)
 	releases = map[string]string{}
@@ -66,27 +71,47 @@ func TestEarlierLeaderReceivesNoDefinitionOfVersion4(t *testing.T) {
 	require.Empty(t, info.Attributes)
 }
 
+// switchBinaries restarts each node in names with this tree's binary, or with that of formerRelease.
+func (l *load) switchBinaries(formerRelease string, isUpgraded bool, names []string) {
+	f, t := l.fixture, l.fixture.t
+	t.Helper()
+	for _, name := range names {
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		f.SetUpgraded(name, isUpgraded)
+		require.NoError(t, f.RestartNode(ctx, name, nil))
+		cancel()
+		l.waitForProgress()
+		// Each release then reads the other's files and manifests.
+		require.NoError(t, f.table.Flush(t.Context()))
+		expectedRelease := map[bool]string{false: formerRelease, true: clusterversion.Release}[isUpgraded]
+		require.Eventually(t, func() bool {
+			_, releases := listVersions(t, f.client)
+			return releases[name] == expectedRelease
+		}, waitTimeout, 50*time.Millisecond, name)
+	}
+}
+
+func TestRollingUpgradeWithinAClusterVersionFailsNoRequest(t *testing.T) {
+	executable := getExecutable(t, sameVersionExecutableVariable)
+	f := newFixture(t, localcluster.Options{ServerCount: 5, Racks: localcluster.NameRacks(3), EarlierExecutable: executable})
+	load := f.startLoad()
+	load.switchBinaries(sameVersionRelease, true, f.ListRestartOrder())
+	require.NoError(t, f.client.FinalizeUpgrade(t.Context()))
+	require.NoError(t, f.table.Compact(t.Context()))
+	requireWorkingClient(t, executable, formatSeedsFlag(f.Cluster))
+	load.switchBinaries(sameVersionRelease, false, f.ListRestartOrder())
+	require.NoError(t, f.table.Compact(t.Context()))
+	load.switchBinaries(sameVersionRelease, true, append(f.ListServerNames(), f.ListCoordinatorNames()...))
+	load.requireProgressAndHealth()
+	load.stopWriters()
+	load.requireAcknowledgedRows()
+}
+
 func TestRollingUpgradeAndRollbackFailNoRequest(t *testing.T) {
 	earlierExecutable := getEarlierExecutable(t)
 	f := newFixture(t, localcluster.Options{ServerCount: 5, Racks: localcluster.NameRacks(3), EarlierExecutable: earlierExecutable})
 	load := f.startLoad()
-	switchBinaries := func(isUpgraded bool, names ...string) {
-		t.Helper()
-		for _, name := range names {
-			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-			f.SetUpgraded(name, isUpgraded)
-			require.NoError(t, f.RestartNode(ctx, name, nil))
-			cancel()
-			load.waitForProgress()
-			// Each release then reads the other's files and manifests.
-			require.NoError(t, f.table.Flush(t.Context()))
-			expectedRelease := map[bool]string{false: earlierRelease, true: clusterversion.Release}[isUpgraded]
-			require.Eventually(t, func() bool {
-				_, releases := listVersions(t, f.client)
-				return releases[name] == expectedRelease
-			}, waitTimeout, 50*time.Millisecond, name)
-		}
-	}
+	switchBinaries := func(isUpgraded bool, names ...string) { load.switchBinaries(earlierRelease, isUpgraded, names) }
 	requireRefusal := func(expectedCause string) {
 		t.Helper()
 		require.ErrorContains(t, f.client.FinalizeUpgrade(t.Context()), expectedCause)
