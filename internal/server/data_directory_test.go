@@ -45,6 +45,29 @@ func TestUnusableDataDirectoryIsRefused(t *testing.T) {
 	})
 }
 
+func TestNewServerRefusesAUsedDirectoryWhoseIdentitiesWereDeleted(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
+		expectedRows := f.putRows(3, "v")
+		require.NoError(t, f.table.Flush(t.Context()))
+		f.KillServer("server-1")
+		disk := f.Disks["server-1"]
+		for _, step := range []struct{ expectedMessage, deletedName string }{
+			{"pass --name server-1", "identity.json"}, {"pass --name server-1", "data_disk.json"}, {"pass the --name that they last had", ""},
+		} {
+			f.Disks["renamed"] = disk
+			f.SpawnServer("renamed")
+			require.ErrorContains(t, f.AwaitServer("renamed"), step.expectedMessage)
+			f.KillServer("renamed")
+			if disk = f.Disks["renamed"]; step.deletedName != "" {
+				require.NoError(t, disk.RemoveFile(filepath.Join(memcluster.DataDirectory, step.deletedName)))
+			}
+		}
+		f.Disks["server-1"] = disk
+		f.StartServer("server-1")
+		require.Equal(t, expectedRows, f.scanTable())
+	})
+}
+
 type bufferedOnlyFS struct{ vfs.FS }
 
 func (bufferedOnlyFS) OpenUncachedFile(string) (vfs.Reader, error) { return nil, syscall.EINVAL }

@@ -13,6 +13,8 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/filestore"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 )
 
@@ -49,7 +51,7 @@ func (s *Server) claimDirectories(ctx context.Context, clusterID uint64) (disks 
 	if err != nil {
 		return disks, err
 	}
-	if disks.data, err = s.claimDataDisk(ctx, unclaimed); err != nil {
+	if disks.data, err = s.claimDataDisk(ctx, unclaimed, journal != nil || isJournalSeparate); err != nil {
 		return disks, err
 	}
 	if disks.journal, err = s.claimJournal(ctx, unclaimed, journal, isJournalSeparate); err != nil {
@@ -62,7 +64,8 @@ func (s *Server) claimDirectories(ctx context.Context, clusterID uint64) (disks 
 	return disks, err
 }
 
-func (s *Server) claimDataDisk(ctx context.Context, claimed identity) (logstore.DiskIdentity, error) {
+// claimDataDisk takes whether another identity of the two directories names this server.
+func (s *Server) claimDataDisk(ctx context.Context, claimed identity, isIdentified bool) (logstore.DiskIdentity, error) {
 	disk, directory := s.config.FS, s.config.DataDirectory
 	path := filepath.Join(directory, dataDiskFileName)
 	if stored, err := readIdentity(disk, path, claimed); err != nil {
@@ -75,8 +78,14 @@ func (s *Server) claimDataDisk(ctx context.Context, claimed identity) (logstore.
 		return logstore.DiskIdentity{}, err
 	}
 	fileNames, _ := disk.ListDirectory(filepath.Join(directory, filesDirectoryName))
+	hasFiles := slices.ContainsFunc(fileNames, filestore.IsCopyName)
+	if !isIdentified && (hasFiles || s.hasJournal(s.config.getJournalDirectory())) {
+		if err := s.requireRegisteredName(ctx); err != nil {
+			return logstore.DiskIdentity{}, err
+		}
+	}
 	claimed.ID = rand.Uint64() | 1
-	if !slices.Contains(names, identityFileName) && len(fileNames)+len(logstore.SelectSentinels(names, logDirectoryName)) == 0 {
+	if !slices.Contains(names, identityFileName) && !hasFiles && len(logstore.SelectSentinels(names, logDirectoryName)) == 0 {
 		return s.writeNewIdentity(ctx, path, claimed)
 	}
 	// The directory is from release 0.6.0 or earlier. A server with a full or failing disk must start.
@@ -85,6 +94,16 @@ func (s *Server) claimDataDisk(ctx context.Context, claimed identity) (logstore.
 		claimed.ID = 0
 	}
 	return claimed.DiskIdentity, nil
+}
+
+// requireRegisteredName keeps a new server off used directories. It would delete their files, which no manifest lists for it.
+func (s *Server) requireRegisteredName(ctx context.Context) error {
+	servers, err := s.metastore.ListServers(ctx)
+	if err != nil || slices.ContainsFunc(servers, func(server *pb.Server) bool { return server.Name == s.config.Record.Name }) {
+		return err
+	}
+	return fmt.Errorf("the directories of --data-dir %s have data but no %s, and the cluster has no server %q: pass the --name that they last had, or use empty ones",
+		s.config.DataDirectory, identityFileName, s.config.Record.Name)
 }
 
 // claimJournal takes the identity beside the journal, or nil, and whether a start has used the data directory with --journal-dir.
@@ -146,8 +165,12 @@ func readIdentity(disk vfs.FS, path string, expected identity) (*identity, error
 			path, err, expected.ServerName)
 	}
 	if expected.DiskIdentity, expected.Directory = actual.DiskIdentity, actual.Directory; actual != expected {
-		return nil, fmt.Errorf("data directory %s holds format %d of server %q in cluster %d, expected format %d of server %q in cluster %d",
+		err = fmt.Errorf("data directory %s holds format %d of server %q in cluster %d, expected format %d of server %q in cluster %d",
 			filepath.Dir(path), actual.Version, actual.ServerName, actual.ClusterID, expected.Version, expected.ServerName, expected.ClusterID)
+		if expected.ServerName = actual.ServerName; actual == expected {
+			err = fmt.Errorf("%w; if only the host's name has changed, pass --name %s", err, actual.ServerName)
+		}
+		return nil, err
 	}
 	return &actual, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
@@ -61,7 +62,7 @@ func (s *Server) checkJournalLocation(expected identity) (isSeparate bool, _ err
 
 func (s *Server) hasJournal(directory string) bool {
 	names, _ := s.config.FS.ListDirectory(filepath.Join(directory, logDirectoryName))
-	return len(names) > 0
+	return slices.ContainsFunc(names, logstore.IsJournalFileName) // The log/ of a data directory may be the mount point of --journal-dir.
 }
 
 // copySentinels fetches the sentinels that a move of log/ from formerDirectory has left there. Call

@@ -117,3 +117,23 @@ func TestCopyOfADirectoryLeavesTheSentinelsOfTheOriginal(t *testing.T) {
 		require.Equal(t, sentinels, listSentinels(t, disk, memcluster.DataDirectory))
 	})
 }
+
+func TestJournalBelowTheDataDirectorySurvivesARestart(t *testing.T) {
+	for _, subdirectory := range []string{"log", "log/disk", "files", "journal"} {
+		t.Run(subdirectory, func(t *testing.T) {
+			configure := func(config *server.Config) {
+				config.JournalDirectory = filepath.Join(config.DataDirectory, subdirectory)
+			}
+			runCluster(t, memcluster.Options{ServerCount: 3, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+				names, expectedRows := []string{"server-1", "server-2", "server-3"}, f.putRows(3, "unflushed")
+				for _, name := range names {
+					f.KillServer(name)
+				}
+				for _, name := range names {
+					f.StartServer(name)
+				}
+				require.Equal(t, expectedRows, f.scanTable())
+			})
+		})
+	}
+}

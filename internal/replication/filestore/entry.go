@@ -119,6 +119,12 @@ func (s *Store) addCommitterLocked(e *entry, incarnation uint64) {
 	}
 }
 
+// IsCopyName reports whether name, an entry of a store's directory, is a copy of a file.
+func IsCopyName(name string) bool {
+	numbers, extension := parseName(name)
+	return extension == copyExtension && len(numbers) == 2
+}
+
 // loadEntries indexes the directory and removes unfinished uploads.
 func (s *Store) loadEntries() error {
 	names, err := s.disk.listNames()

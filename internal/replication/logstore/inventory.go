@@ -9,6 +9,13 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
 
+// IsJournalFileName reports whether name, an entry of a store's directory, is a journal file of any version.
+func IsJournalFileName(name string) bool {
+	var file journalFile
+	_, err := fmt.Sscanf(name, fileNameFormat, &file.version, &file.marker)
+	return err == nil
+}
+
 // ScanDirectory returns, by incarnation, the ranges of the verified records in a store's
 // directory. It writes nothing. Beside a running store, it may miss records that are moving.
 func ScanDirectory(disk vfs.FS, directory string) (map[uint64]RangeSet, error) {
