@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // Options describe a cluster. When StartCluster restarts one, it keeps the stored
@@ -81,7 +82,7 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster.description.Store(existing)
-	if err := cluster.checkPortsOfStoppedNodes(); err != nil {
+	if err := cluster.checkPortsOfStoppedNodes(ctx); err != nil {
 		return nil, err
 	}
 	if err := cluster.setMemoryBudget(options.MemoryMiB); err != nil {
@@ -101,12 +102,16 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // checkPortsOfStoppedNodes keeps the nodes of a copy of the directory, which have the same ports, from passing for this cluster's.
-func (c *Cluster) checkPortsOfStoppedNodes() error {
+func (c *Cluster) checkPortsOfStoppedNodes(ctx context.Context) error {
+	// A killed process keeps its ports until its last thread has exited.
+	const exitTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
+	defer cancel()
 	for _, node := range c.ListNodes() {
 		if c.IsNodeRunning(node.Name) {
 			continue
 		}
-		if err := checkAddressesFree([]string{node.HTTPAddress}); err != nil {
+		if err := waitUntil(ctx, func() error { return checkAddressesFree([]string{node.HTTPAddress}) }); err != nil {
 			return fmt.Errorf("a port of %s is in use; if a copy of %s runs, stop it first: %w", node.Name, c.directory, err)
 		}
 	}

@@ -43,9 +43,11 @@ func (m *Member) listenOnRaftPort(config *embed.Config) (net.Listener, error) {
 func serveRaftPort(etcd *embed.Etcd, listener net.Listener) (closePort func()) {
 	server := &http.Server{
 		Handler:     etcdhttp.NewPeerHandler(etcd.GetLogger(), etcd.Server),
-		ReadTimeout: raftRequestTimeout, ReadHeaderTimeout: rafthttp.ConnReadTimeout, IdleTimeout: rafthttp.ConnReadTimeout,
+		ReadTimeout: raftRequestTimeout, ReadHeaderTimeout: rafthttp.ConnReadTimeout,
 		ErrorLog: log.New(io.Discard, "", 0),
 	}
+	// etcd's requests have no timeout, so each idle connection would block one of its four senders after a partition.
+	server.SetKeepAlivesEnabled(false)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)

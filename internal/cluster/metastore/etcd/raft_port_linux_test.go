@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"net/http"
 	"net/netip"
 	"os"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -55,4 +57,15 @@ func TestGroupCommitsAfterItsRaftConnectionsFallSilent(t *testing.T) {
 			return voter != nil && voter.commitBarrier(t.Context()) == nil
 		})
 	}
+}
+
+// While a stream is down, four workers send its messages, and a request has no timeout. So a
+// second partition would block each of them on a connection that the first has left idle.
+func TestRaftPortKeepsNoIdleConnection(t *testing.T) {
+	c := startCluster(t, 1)
+	response, err := http.Get("http://" + c.coordinators[0].RaftAddress + rafthttp.ProbingPrefix)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.True(t, response.Close)
 }
