@@ -47,6 +47,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [The read point is a logged timestamp](region-clock.md)
 - [A region's clock and its duplicate detection are types of their own](region-clock-and-dedup-types.md)
 - [Timestamps that hid writes, and restores that showed expired cells](hidden-writes.md)
+- [Refusing writes that a server timestamp would hide](timestamp-origin.md)
 - [Cluster time](cluster-time.md)
 - [Cluster time still steps back](monotonic-time.md)
 - [Request ids that need no correct clock](request-ids.md)
@@ -65,6 +66,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Replicating and collecting files](file-store.md)
 - [A removal ignored files that were synced and not yet committed](removal-and-uncommitted-files.md)
 - [Full disks and lost blocks](full-disks.md)
+- [No write on a disk that may be a missing mount](provisional-disks.md)
 - [The rate of repair](repair-rate.md)
 - [Replica sets from a ring of copysets](copysets.md)
 - [Keeping copies in distinct racks](rack-placement.md)
@@ -130,15 +132,20 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Garbage collections beside requests](collections.md)
 - [Aggregates and many ranges reuse the scan](queries.md)
 - [Schemas, and the servers' part of a query](typed-queries.md)
+- [Keys that do not fit the schema](other-keys.md)
+- [The client sends a zone's rules](zone-rules.md)
+- [Authorizing a call before its handler](authorizing-first.md)
 
 ## Front ends
 
 - [The SQL engine: its parser, its plans and its comparison with PostgreSQL](sql-engine.md)
+- [A statement's tree must account for its tokens](sql-token-accounting.md)
 - [SQL's speed beside PostgreSQL, DuckDB and the main job](sql-speed.md)
 - [PostgreSQL's protocol and catalog in the gateway](postgres-port.md)
 - [The Bigtable adapter](bigtable-adapter.md)
 - [Aggregate families](aggregate-families.md)
 - [The gateway and resends](gateway.md)
+- [The operator declares the path to a gateway](declared-paths.md)
 - [Cookies identify Bigtable calls](bigtable-cookies.md)
 - [The main workload through gateways](gateway-speed.md)
 - [Filters on a row above the reply limit](wide-row-filters.md)
@@ -148,6 +155,8 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Import checks everything before it writes](import-checks.md)
 - [Import refuses instead of guessing](import-refusals.md)
 - [Import parses speculatively, and checks and ingests by key range](parallel-import.md)
+- [How an import maps its columns to a schema](import-column-mapping.md)
+- [What a resumed import knows before its first write](resumed-imports.md)
 - [Export scans on one goroutine and encodes on many](export.md)
 - [Ingestion: the owner writes the file from a stream of mutations](ingestion.md)
 - [Snapshots are manifests without an owner, cut under a short hold of writes](snapshots.md)
