@@ -1,4 +1,4 @@
-# B2220 and B2224: a caller that exits at once makes the next equal write fail
+# B2220: a caller that exits at once makes the next equal write fail
 
 Status: open.
 
