@@ -4,8 +4,9 @@ import (
 	"context"
 	"net"
 	"strings"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
@@ -69,13 +70,13 @@ func (c *connection) checkCaller() {
 	}
 }
 
-// isDisconnected reports whether the next read would fail. It consumes no input.
+// isDisconnected reports whether the caller has closed or reset the connection, also behind unread messages.
 func isDisconnected(socket net.Conn) (hasFailed bool) {
 	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
 		raw, _ := tcp.SyscallConn()
 		_ = raw.Control(func(descriptor uintptr) {
-			byteCount, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
-			hasFailed = err == nil && byteCount == 0 || err == syscall.ECONNRESET
+			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: hangupEvent}}, 0)
+			hasFailed = readyCount > 0
 		})
 	}
 	return hasFailed

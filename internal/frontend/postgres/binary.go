@@ -42,6 +42,7 @@ func appendField(c *value.Context, buffer []byte, t *value.Type, v value.Value, 
 	} else {
 		buffer = t.Append(c, buffer, v)
 	}
+	checkRowBytes(c, buffer)
 	binary.BigEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
 	return buffer
 }
@@ -76,6 +77,7 @@ func appendBinary(c *value.Context, buffer []byte, t *value.Type, v value.Value)
 	hasNulls := value.NewBoolean(slices.ContainsFunc(elements, value.Value.IsNull))
 	buffer = appendIntegers(buffer, 4, 1, hasNulls.GetInteger(), int64(t.Element.OID), int64(len(elements)), 1)
 	for _, element := range elements {
+		c.CheckCanceled()
 		buffer = appendField(c, buffer, t.Element, element, pgproto3.BinaryFormat)
 	}
 	return buffer
@@ -171,10 +173,14 @@ func (r *binaryReader) readValue(c *value.Context) value.Value {
 		panic(value.Unsupportedf("an array with %d dimensions and the lower bound %d", dimensionCount, lowerBound))
 	}
 	r.checkFormat(elementCount >= 0 && 4*elementCount <= int64(len(r.rest)))
+	heldBytes := int(elementCount) * value.CountBytes(value.Null)
+	c.RequireMemory(heldBytes)
 	elements := make([]value.Value, elementCount)
 	for index := range elements {
 		if byteCount := r.readInteger(4); byteCount != -1 {
 			elements[index] = decodeBinary(c, r.t.Element, r.readBytes(byteCount))
+			heldBytes += elements[index].CountIndirectBytes()
+			c.RequireMemory(heldBytes)
 		}
 	}
 	return value.NewArray(elements)

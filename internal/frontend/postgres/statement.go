@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// The memory of a statement's syntax tree and plan is estimated from its text.
+	// The memory of a statement's syntax tree is estimated from its text.
 	statementBaseBytes, bytesPerTextByte = 2 << 10, 64
 	// suspendedPortalBytes estimates the stack and the pages of a scan that waits for the next Execute.
 	suspendedPortalBytes = 1 << 20
@@ -33,6 +33,8 @@ type preparedStatement struct {
 	command       ast.Node
 	text          string
 	reservedBytes int64
+	// planBytes is the part of reservedBytes for the plan.
+	planBytes int64
 }
 
 var emptyStatement = &sql.Statement{}
@@ -112,11 +114,18 @@ func (c *connection) runSimpleQuery(text string) {
 		if len(statement.ParameterTypes) > 0 {
 			panic(value.Errorf(value.UndefinedParameter, "there is no parameter $%d", len(statement.ParameterTypes)))
 		}
-		if c.getColumns(statement) != nil {
-			c.describeRows(statement, nil)
-		}
-		c.executePortal(&portal{statement: statement}, 0)
+		c.executeSimpleStatement(statement)
 	}
+}
+
+func (c *connection) executeSimpleStatement(statement *preparedStatement) {
+	if planBytes := statement.CountPlanBytes(); planBytes > flushBytes {
+		defer c.releaseMemory(c.reserveMemory(planBytes))
+	}
+	if c.getColumns(statement) != nil {
+		c.describeRows(statement, nil)
+	}
+	c.executePortal(&portal{statement: statement}, 0)
 }
 
 func (c *connection) prepareStatement(text string, parsed sql.ParsedStatement, parameterTypes []*value.Type) *preparedStatement {
@@ -161,7 +170,8 @@ func (c *connection) parseStatement(message *pgproto3.Parse) {
 	} else if len(statements) == 1 {
 		prepared = c.prepareStatement(message.Query, statements[0], parameterTypes)
 	}
-	c.statements[message.Name], prepared.reservedBytes = prepared, reservedBytes
+	prepared.planBytes = c.reserveMemory(prepared.CountPlanBytes())
+	c.statements[message.Name], prepared.reservedBytes = prepared, reservedBytes+prepared.planBytes
 	c.sendMessage(&pgproto3.ParseComplete{})
 }
 
@@ -189,14 +199,17 @@ func (c *connection) bindPortal(message *pgproto3.Bind) {
 	}
 	p := &portal{statement: statement, parameters: make([]value.Value, len(message.Parameters)), formats: checkFormats(message.ResultFormatCodes, len(c.getColumns(statement)))}
 	c.ForgetTables() // A parameter of type regclass may name a new table.
-	formats, conversion := checkFormats(message.ParameterFormatCodes, len(p.parameters)), c.session.NewContext(c.ctx)
+	formats, conversion := checkFormats(message.ParameterFormatCodes, len(p.parameters)), c.session.NewChargedContext(c.ctx)
+	defer conversion.Memory.ReleaseAll()
 	for index, field := range message.Parameters {
 		if t := statement.ParameterTypes[index]; field != nil && formats.getCode(index) == pgproto3.BinaryFormat {
 			p.parameters[index] = decodeBinary(&conversion, t, field)
 		} else if field != nil {
 			p.parameters[index] = t.Parse(&conversion, string(field))
 		}
+		conversion.Memory.ReserveBytes(p.parameters[index].CountIndirectBytes())
 	}
+	conversion.Memory.ReleaseAll()
 	c.addPortal(message.DestinationPortal, p)
 	if c.sendMessage(&pgproto3.BindComplete{}); message.DestinationPortal != "" && statement.command == nil {
 		c.openCursor(p)
@@ -208,7 +221,7 @@ func (c *connection) addPortal(name string, p *portal) {
 	if c.portals[name] != nil {
 		panic(value.Errorf(duplicateCursor, "portal %.64q already exists", name))
 	}
-	p.reservedBytes = c.reserveMemory(estimateStatementBytes(p.statement.text) + int64(len(name)+value.CountBytes(p.parameters...)))
+	p.reservedBytes = c.reserveMemory(estimateStatementBytes(p.statement.text) + p.statement.CountPlanBytes() + int64(len(name)+value.CountBytes(p.parameters...)))
 	c.portals[name], p.scopeID = p, c.session.GetScopeID()
 }
 
@@ -270,7 +283,7 @@ func (c *connection) advancePortal(p *portal, maxRowCount int64) (rowCount int64
 			p.reservedBytes += c.reserveMemory(suspendedPortalBytes)
 		}
 		ctx, cancel := context.WithCancelCause(c.ctx)
-		p.conversion, p.settings, p.cancel = c.session.NewContext(ctx), p.statement.FormatSettings(), cancel
+		p.conversion, p.settings, p.cancel = c.session.NewChargedContext(ctx), p.statement.FormatSettings(), cancel
 	} else if c.session.CheckTransaction(nil); c.hasOtherSettings(p) {
 		panic(value.Unsupportedf("continuing a portal or cursor after a change of the time zone, or of the settings that it reads,"))
 	}
@@ -310,6 +323,7 @@ func (c *connection) runPortal(p *portal, suspend func(struct{}) bool) {
 		c.sendRow(p, row)
 		p.rowCount, p.remainingRowCount = p.rowCount+1, p.remainingRowCount-1
 		if len(c.output) >= flushBytes {
+			p.conversion.Memory.ReleaseAll()
 			c.chargePages(cap(c.output))
 			defer c.chargePages(-cap(c.output))
 			if c.share.reservedBytes.Load() > c.server.config.MemoryBytes*7/8 { // The pages of many admitted scans have overdrawn the client's share.
@@ -338,13 +352,27 @@ func (c *connection) sendRow(p *portal, row []value.Value) {
 			output = appendField(&p.conversion, output, t, field, p.formats.getCode(index))
 		} else {
 			output = p.copyFormat.appendField(&p.conversion, output, t, field, index, len(row))
-		}
-		if len(output) > maxRowBytes {
-			panic(value.Errorf(value.ProgramLimitExceeded, "a row of the result has more than %d bytes", maxRowBytes))
+			checkRowBytes(&p.conversion, output)
 		}
 	}
 	binary.BigEndian.PutUint32(output[len(c.output)+1:], uint32(len(output)-len(c.output)-1))
 	c.output = output
+}
+
+func checkRowBytes(conversion *value.Context, output []byte) {
+	if len(output) > maxRowBytes {
+		panic(value.Errorf(value.ProgramLimitExceeded, "a row of the result has more than %d bytes", maxRowBytes))
+	} else if len(output) > 2*flushBytes {
+		conversion.RequireMemory(len(output))
+	}
+}
+
+// chargeNewPlan follows an execution, which may have planned statement again. An excess fails the next reservation.
+func (c *connection) chargeNewPlan(statement *preparedStatement) {
+	if growth := statement.CountPlanBytes() - statement.planBytes; growth != 0 && statement.reservedBytes > 0 {
+		c.chargeMemory(growth, 1)
+		statement.planBytes, statement.reservedBytes = statement.planBytes+growth, statement.reservedBytes+growth
+	}
 }
 
 // finishPortal ends the execution, if there is one, and logs it if it was slow.
@@ -354,6 +382,8 @@ func (c *connection) finishPortal(p *portal) {
 	}
 	if p.cancel != nil {
 		p.cancel(nil)
+		p.conversion.Memory.ReleaseAll()
+		c.chargeNewPlan(p.statement)
 	}
 	if p.duration >= slowQueryDuration {
 		code := "00000"
@@ -395,6 +425,7 @@ func (c *connection) endScope(firstScopeID int64, isCommitted bool) {
 func (c *connection) closeStatement(name string) {
 	if statement := c.statements[name]; statement != nil {
 		c.releaseMemory(statement.reservedBytes)
+		statement.reservedBytes = 0
 		delete(c.statements, name)
 	}
 }

@@ -20,7 +20,6 @@ const maxParameterCount = 65535
 // node and field of the tree that it does not implement.
 type binder struct {
 	builder
-	context *value.Context
 	session *Session
 	// parameters holds the slot of each $n. A type is Unknown until a use decides it.
 	parameters []*expression

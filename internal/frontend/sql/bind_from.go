@@ -58,6 +58,7 @@ func (b *binder) bindFromItem(s, lateral *scope, tree ast.Node) relation {
 // bindSubquery is bindQuery for a query whose columns another query reads by name.
 func (b *binder) bindSubquery(s *scope, tree ast.Node) relation {
 	query := b.bindQuery(s, tree)
+	b.reserveBytes(expressionBytes * len(query.columns))
 	for index, column := range query.columns {
 		marked := *column.expression
 		marked.isSubqueryColumn, query.columns[index].expression = true, &marked
@@ -156,6 +157,7 @@ func (b *binder) bindJoin(s, lateral *scope, left relation, tree *ast.JoinExpr) 
 	join.inputs = [2]node{left.plan, right.plan}
 	joined := relation{plan: join, columns: slices.Concat(left.columns, right.columns), tables: maps.Clone(left.tables)}
 	b.countWork(len(joined.columns))
+	b.reserveBytes(16 * len(joined.columns))
 	for name, columns := range right.tables {
 		if joined.tables[name] != nil {
 			panic(value.Errorf(value.DuplicateAlias, "table name %q specified more than once", name))

@@ -172,6 +172,7 @@ func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	bindKey := func(key ast.Node) *expression {
 		if output := findOutput(query.columns, key); output != nil {
 			output.expression, keyOutputs[output] = b.resolveUnknown(output.expression), true
+			b.countUses(output.expression)
 			return output.expression
 		}
 		bound := b.resolveUnknown(b.bindExpression(s, key))
@@ -195,7 +196,7 @@ func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	having := b.bindClause(s, "HAVING", tree.HavingClause)
 	groupKeys := mapSlice(getItems(tree.GroupClause), func(key ast.Node) *expression {
 		if name := getBareName(key); name != "" && findColumn(s.columns, name) != nil {
-			return findColumn(s.columns, name) // Unlike in ORDER BY, an input column hides an output column.
+			return b.resolveColumn(s, []string{name}) // Unlike in ORDER BY, an input column hides an output column.
 		}
 		return bindKey(key)
 	})
@@ -288,7 +289,10 @@ func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpre
 		target := item.(*ast.ResTarget)
 		if reference, isReference := target.Val.(*ast.ColumnRef); isReference {
 			if _, isStar := reference.Fields.Items[reference.Fields.Len()-1].(*ast.A_Star); isStar {
-				columns = append(columns, expandStar(s, strings.Join(getNames(ast.NewNodeList(reference.Fields.Items[:reference.Fields.Len()-1]...)), "."))...)
+				expanded := expandStar(s, strings.Join(getNames(ast.NewNodeList(reference.Fields.Items[:reference.Fields.Len()-1]...)), "."))
+				b.countUses(relation{columns: expanded}.getExpressions()...)
+				b.reserveBytes(64 * len(expanded))
+				columns = append(columns, expanded...)
 				checkColumnCount(len(columns))
 				continue
 			}

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"context"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -20,15 +19,7 @@ type execution struct {
 	// subqueryResults has recent results of correlated subqueries, and subqueryMemory their size.
 	subqueryResults map[subqueryCall]subqueryResult
 	subqueryMemory  memoryAccount
-	stepCount       int
 	memory          *memoryBudget
-}
-
-// checkCanceled is called for each row of every loop.
-func (x *execution) checkCanceled() {
-	if x.stepCount++; x.stepCount%64 == 0 && x.Err() != nil {
-		panic(value.WrapError(value.QueryCanceled, context.Cause(x.Context.Context)))
-	}
 }
 
 func (x *execution) evaluate(e *expression) value.Value {
@@ -49,7 +40,7 @@ func (x *execution) evaluate(e *expression) value.Value {
 }
 
 func (x *execution) computeValue(e *expression) value.Value {
-	x.checkCanceled()
+	x.CheckCanceled()
 	switch e.operation {
 	case callOperation:
 		return x.callFunction(e)
@@ -93,18 +84,26 @@ func (x *execution) computeValue(e *expression) value.Value {
 }
 
 func (x *execution) callFunction(e *expression) (result value.Value) {
-	base, hasNull, textBytes := len(x.stack), false, 0
+	base, hasNull, heldBytes := len(x.stack), false, 0
 	for _, argument := range e.arguments {
 		operand := x.evaluate(argument)
-		x.stack, hasNull, textBytes = append(x.stack, operand), hasNull || operand.IsNull(), textBytes+len(operand.GetText())
-		x.memory.reserveBytes(len(operand.GetText()))
+		x.stack, hasNull, heldBytes = append(x.stack, operand), hasNull || operand.IsNull(), heldBytes+x.reserveResult(argument, operand)
 	}
 	if !hasNull || e.function.AcceptsNulls {
 		result = e.function.Call(&x.Context, x.stack[base:])
 	}
 	x.stack = x.stack[:base]
-	x.memory.releaseBytes(textBytes)
+	x.memory.releaseBytes(heldBytes)
 	return result
+}
+
+// reserveResult reserves the memory of result, the value of e, if it is a text or an array that e has built.
+func (x *execution) reserveResult(e *expression, result value.Value) (byteCount int) {
+	if byteCount = len(result.GetText()); e.resultType.Element != nil && !e.isConstant && e.operation != slotOperation {
+		byteCount = result.CountIndirectBytes()
+	}
+	x.memory.reserveBytes(byteCount)
+	return byteCount
 }
 
 func (x *execution) searchArray(e *expression) value.Value {
@@ -122,7 +121,7 @@ func (x *execution) searchArray(e *expression) value.Value {
 	}
 	result, operands := value.NewBoolean(false), []value.Value{operand, value.Null}
 	for _, operands[1] = range elements {
-		if x.checkCanceled(); operands[1].IsNull() {
+		if x.CheckCanceled(); operands[1].IsNull() {
 			result = value.Null
 		} else if e.function.Call(&x.Context, operands).IsTrue() {
 			return value.NewBoolean(true)
@@ -147,15 +146,14 @@ func (x *execution) areAllTrue(conditions []*expression) bool {
 }
 
 func (x *execution) appendValues(row []value.Value, expressions []*expression) []value.Value {
-	x.checkCanceled()
-	base, textBytes := len(row), 0
+	x.CheckCanceled()
+	base, heldBytes := len(row), 0
 	row = slices.Grow(row, len(expressions))[:base+len(expressions)]
 	for index, e := range expressions {
 		row[base+index] = x.evaluate(e)
-		textBytes += len(row[base+index].GetText())
-		x.memory.reserveBytes(len(row[base+index].GetText()))
+		heldBytes += x.reserveResult(e, row[base+index])
 	}
-	x.memory.releaseBytes(textBytes)
+	x.memory.releaseBytes(heldBytes)
 	return row
 }
 
@@ -181,7 +179,7 @@ func (x *execution) saveRow(expressions []*expression, slots []int) []value.Valu
 
 // restoreRow stores the last values of row in slots. A nil row stores NULLs.
 func (x *execution) restoreRow(row []value.Value, slots []int) {
-	x.checkCanceled()
+	x.CheckCanceled()
 	for index, slot := range slots {
 		if row == nil {
 			x.slots[slot] = value.Null
@@ -193,9 +191,12 @@ func (x *execution) restoreRow(row []value.Value, slots []int) {
 
 // assignSlots stores each of sources in the target with its index.
 func (x *execution) assignSlots(targets, sources []*expression) {
+	heldBytes := 0
 	for index, target := range targets {
 		x.slots[target.slot] = x.evaluate(sources[index])
+		heldBytes += x.reserveResult(sources[index], x.slots[target.slot])
 	}
+	x.memory.releaseBytes(heldBytes)
 }
 
 type subqueryKind uint8

@@ -70,6 +70,9 @@ func describeExpression(w *explainer, e *expression) string {
 	if e.operation == slotOperation {
 		return e.name
 	}
+	if w != nil {
+		w.x.CheckCanceled()
+	}
 	if e.operation == literalOperation {
 		return describeLiteral(w, e)
 	}

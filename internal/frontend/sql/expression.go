@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"unsafe"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -138,14 +139,35 @@ func findExpression(expressions []*expression, target *expression) int {
 
 // A builder allocates the slots and expressions of one statement.
 type builder struct {
+	context   *value.Context
 	slotCount int
+	// byteCount estimates the memory of the plan.
+	byteCount int
 	// literals are evaluated before any row is read. As in PostgreSQL, they include the largest expressions with isLiteral.
 	literals []*expression
 	// workCount counts the nodes that were built or copied, which nested subqueries can multiply.
 	workCount int
 }
 
+// expressionBytes covers an expression, and its entries in the lists and sets of plan nodes.
+const expressionBytes = int(unsafe.Sizeof(expression{})) + 64
+
+func (b *builder) reserveBytes(byteCount int) {
+	b.byteCount += byteCount
+	b.context.Memory.ReserveBytes(byteCount)
+}
+
+// countUses counts the passes that will visit each node of expressions. They check neither the context nor for shared subexpressions.
+func (b *builder) countUses(expressions ...*expression) {
+	for _, e := range expressions {
+		if !e.isConstant {
+			b.countWork(e.size / 8)
+		}
+	}
+}
+
 func (b *builder) countWork(count int) {
+	b.context.CheckCanceled()
 	if b.workCount += count; b.workCount > 4*maxExpressionSize {
 		panic(value.Errorf(value.StatementTooComplex, "the statement expands to more than %d expressions", 4*maxExpressionSize))
 	}
@@ -153,6 +175,7 @@ func (b *builder) countWork(count int) {
 
 func (b *builder) newSlot(name string, resultType *value.Type) *expression {
 	b.countWork(16)
+	b.reserveBytes(expressionBytes*3/2 + len(name))
 	b.slotCount++
 	return &expression{operation: slotOperation, resultType: resultType, slot: b.slotCount - 1, name: name}
 }
@@ -160,6 +183,7 @@ func (b *builder) newSlot(name string, resultType *value.Type) *expression {
 // buildExpression completes e from its arguments.
 func (b *builder) buildExpression(e expression) *expression {
 	b.countWork(4 + len(e.arguments))
+	b.reserveBytes(expressionBytes + 8*len(e.arguments))
 	e.isConstant, e.isLiteral, e.size, e.depth = true, e.subquery == nil, 1, 1
 	for _, argument := range e.arguments {
 		e.isConstant, e.isLiteral = e.isConstant && argument.isConstant, e.isLiteral && argument.isLiteral

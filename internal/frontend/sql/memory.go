@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"context"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -13,11 +14,22 @@ const (
 	rowOverheadBytes = 64
 )
 
-// A memoryBudget counts the rows that one execution holds.
+// A memoryBudget counts the rows that one execution holds, or a plan while it is built.
 type memoryBudget struct {
 	options                 *SessionOptions
 	usedBytes, grantedBytes int64
 }
+
+// NewChargedContext is NewContext with a budget for the values that it converts. The caller must call Memory.ReleaseAll.
+func (s *Session) NewChargedContext(ctx context.Context) value.Context {
+	charged := s.NewContext(ctx)
+	charged.Memory = &memoryBudget{options: &s.options}
+	return charged
+}
+
+func (m *memoryBudget) ReserveBytes(byteCount int) { m.reserveBytes(byteCount) }
+
+func (m *memoryBudget) ReleaseAll() { m.resizeGrant(0) }
 
 func (m *memoryBudget) reserveBytes(byteCount int) {
 	if m.usedBytes += int64(byteCount); m.usedBytes > m.grantedBytes+memoryGrantBytes/4 {
@@ -27,7 +39,7 @@ func (m *memoryBudget) reserveBytes(byteCount int) {
 
 func (m *memoryBudget) resizeGrant(byteCount int64) {
 	if byteCount > 0 && byteCount < m.usedBytes {
-		panic(value.Errorf(value.OutOfMemory, "the statement needs more than its %d MiB of memory to sort, group or join; narrow its WHERE clause or add LIMIT", byteCount>>20))
+		panic(value.Errorf(value.OutOfMemory, "the statement needs more than its %d MiB of memory to sort, group, join or compute its values; narrow its WHERE clause or add LIMIT", byteCount>>20))
 	}
 	if m.options.ReserveMemory != nil && byteCount != m.grantedBytes {
 		m.options.ReserveMemory(byteCount - m.grantedBytes)

@@ -107,6 +107,7 @@ func (n *unionNode) emitRows(x *execution, emit func() bool) bool {
 func (n *unionNode) listSlots() slotSet { return slotSet{}.addReads(n.outputs...) }
 
 func (n *unionNode) pushConditions(b *builder, conditions []*expression) node {
+	b.countUses(conditions...)
 	for side, input := range n.inputs {
 		n.inputs[side] = input.pushConditions(b, conditions)
 	}
@@ -157,7 +158,7 @@ func (n *functionNode) emitRows(x *execution, emit func() bool) bool {
 	arguments, isComplete := x.appendValues(nil, n.call.arguments), true
 	if !slices.ContainsFunc(arguments, value.Value.IsNull) {
 		n.call.function.Generate(&x.Context, arguments, func(next value.Value) bool {
-			x.checkCanceled()
+			x.CheckCanceled()
 			x.slots[n.output.slot] = next
 			isComplete = emit()
 			return isComplete

@@ -188,7 +188,7 @@ func (t *groupTable) findGroup() int {
 // emitGroups also empties the table.
 func (t *groupTable) emitGroups(emit func() bool) bool {
 	for group := range t.groupCount {
-		t.x.checkCanceled()
+		t.x.CheckCanceled()
 		for index, output := range t.keyOutputs {
 			t.x.slots[output.slot] = t.getKeyValues(group)[index]
 		}
@@ -213,7 +213,7 @@ func (n *aggregateNode) listSlots() slotSet {
 }
 
 func (n *aggregateNode) pushConditions(b *builder, conditions []*expression) node {
-	pushed, kept := splitKeyConditions(conditions, n.keyOutputs, n.listSlots())
+	pushed, kept := b.splitKeyConditions(conditions, n.keyOutputs, n.listSlots())
 	if len(n.keys) == 0 {
 		pushed, kept = nil, conditions // Its one group exists without rows.
 	}

@@ -195,6 +195,7 @@ func (n *lateralNode) listSlots() slotSet {
 }
 
 func (n *lateralNode) pushConditions(b *builder, conditions []*expression) node {
+	b.countUses(conditions...)
 	innerSlots := n.inner.listSlots().addReads(n.parameters...)
 	kept, pushed := partitionConditions(conditions, func(condition *expression) bool { return condition.readsAny(innerSlots) })
 	n.outer, n.inner = n.outer.pushConditions(b, pushed), n.inner.pushConditions(b, n.conditions)

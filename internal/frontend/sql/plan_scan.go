@@ -80,7 +80,7 @@ func (n *scanNode) readRows(x *execution, omittedKey *expression, emit func([]sc
 		if err != nil {
 			panic(convertClientError(x.Context.Context, err))
 		}
-		if x.checkCanceled(); !emit(row) {
+		if x.CheckCanceled(); !emit(row) {
 			return false
 		}
 	}

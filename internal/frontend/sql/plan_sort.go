@@ -62,7 +62,7 @@ type rowSorter struct {
 func (s *rowSorter) Len() int { return len(s.rows) }
 
 func (s *rowSorter) Less(a, b int) bool {
-	if s.x.checkCanceled(); s.prefixes[a] != s.prefixes[b] {
+	if s.x.CheckCanceled(); s.prefixes[a] != s.prefixes[b] {
 		return s.prefixes[a] < s.prefixes[b]
 	}
 	return compareRows(s.directions, s.rows[a], s.rows[b]) < 0
@@ -242,7 +242,7 @@ func (n *distinctOnNode) emitRows(x *execution, emit func() bool) bool {
 func (n *distinctOnNode) listSlots() slotSet { return n.input.listSlots() }
 
 func (n *distinctOnNode) pushConditions(b *builder, conditions []*expression) node {
-	pushed, kept := splitKeyConditions(conditions, n.keys, n.listSlots())
+	pushed, kept := b.splitKeyConditions(conditions, n.keys, n.listSlots())
 	n.input = n.input.pushConditions(b, pushed)
 	sorted := n.input
 	if step, isSort := sorted.(*sortNode); isSort {
@@ -257,7 +257,8 @@ func (n *distinctOnNode) pushConditions(b *builder, conditions []*expression) no
 func (n *distinctOnNode) selectSlots(needed slotSet) { n.input.selectSlots(needed.addReads(n.keys...)) }
 
 // splitKeyConditions returns the conditions that select whole runs of equal keys, and the others.
-func splitKeyConditions(conditions, keys []*expression, slots slotSet) (selected, others []*expression) {
+func (b *builder) splitKeyConditions(conditions, keys []*expression, slots slotSet) (selected, others []*expression) {
+	b.countUses(conditions...)
 	for _, key := range keys {
 		if key.operation == slotOperation && hasExactEquality(key.resultType) {
 			delete(slots, key.slot)

@@ -107,8 +107,11 @@ func (p *partition) emitPartition(emit func() bool) bool {
 		if p.index == p.peerEnd {
 			p.peerStart, p.peerEnd, p.denseRank = p.index, p.index+countEqualRows(p.order.directions, p.rows[p.index:]), p.denseRank+1
 		}
+		heldBytes := 0
 		for index, call := range p.calls {
 			p.x.slots[call.result.slot] = p.computeCall(call, &states[index])
+			heldBytes += len(p.x.slots[call.result.slot].GetText())
+			p.x.RequireMemory(heldBytes)
 		}
 		if p.x.restoreRow(p.rows[p.index], p.carriedSlots); !emit() {
 			return false
@@ -265,7 +268,7 @@ func (n *windowNode) listSlots() slotSet {
 }
 
 func (n *windowNode) pushConditions(b *builder, conditions []*expression) node {
-	pushed, kept := splitKeyConditions(conditions, n.order.expressions[:n.partitionKeyCount], n.listSlots())
+	pushed, kept := b.splitKeyConditions(conditions, n.order.expressions[:n.partitionKeyCount], n.listSlots())
 	n.input = newSort(n.input, n.order).pushConditions(b, pushed)
 	return newFilter(n, kept)
 }

@@ -67,6 +67,7 @@ func (b *binder) resolveColumn(s *scope, names []string) *expression {
 		names = []string{names[0] + "." + names[1], names[2]}
 	}
 	if found := b.findInScope(s, names); found != nil {
+		b.countUses(found)
 		return found
 	}
 	for ; s != nil; s = s.parent {

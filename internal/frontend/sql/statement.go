@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -30,7 +31,7 @@ type boundQuery struct {
 	plan                          node
 	outputs, parameters, literals []*expression
 	tables                        []table
-	slotCount                     int
+	slotCount, byteCount          int
 }
 
 // Prepare checks a statement and plans it. parameterTypes may be short or have nil entries; the other types are inferred.
@@ -62,7 +63,10 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 		tree = command.Query
 	}
 	context := s.NewContext(ctx)
-	b := &binder{context: &context, session: s, reloadsSchemas: reloadsSchemas, rowKeys: map[int][]*expression{}}
+	// StatementMemoryBytes is for rows, and does not limit the plan.
+	context.Memory = &memoryBudget{options: &SessionOptions{StatementMemoryBytes: math.MaxInt64, ReserveMemory: s.options.ReserveMemory}}
+	defer context.Memory.ReleaseAll()
+	b := &binder{builder: builder{context: &context}, session: s, reloadsSchemas: reloadsSchemas, rowKeys: map[int][]*expression{}}
 	for index, declared := range parameterTypes {
 		if parameter := b.bindParameter(index + 1); declared != nil {
 			b.castTo(parameter, declared)
@@ -72,7 +76,7 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	outputs := query.getExpressions()
 	plan := b.optimizePlan(query.plan, outputs...)
 	statement.ParameterTypes, statement.readsSettings = getTypes(mapSlice(b.parameters, requireTyped)), b.readsSettings
-	statement.query = &boundQuery{plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount}
+	statement.query = &boundQuery{plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount, byteCount: b.byteCount}
 	if statement.Columns = describeColumns(query.columns); tree != statement.tree {
 		statement.Columns = []Column{{"QUERY PLAN", value.Text}}
 	}
@@ -85,6 +89,14 @@ func (s *Statement) FormatSettings() string {
 		return ""
 	}
 	return fmt.Sprintf("%q", s.session.current.values)
+}
+
+// CountPlanBytes estimates the memory of the statement's plan. An execution after a change of a schema can change it.
+func (s *Statement) CountPlanBytes() int64 {
+	if s.query == nil {
+		return 0
+	}
+	return int64(s.query.byteCount)
 }
 
 // ReadsTables reports whether a write can change the statement's result.
@@ -155,10 +167,10 @@ func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, 
 	}
 	query := s.query
 	x := &execution{
-		Context: s.session.NewContext(ctx), slots: make([]value.Value, query.slotCount), isCached: make([]bool, query.slotCount),
-		memory: &memoryBudget{options: &s.session.options},
+		Context: s.session.NewChargedContext(ctx), slots: make([]value.Value, query.slotCount), isCached: make([]bool, query.slotCount),
 	}
-	defer x.memory.resizeGrant(0)
+	x.memory = x.Memory.(*memoryBudget)
+	defer x.Memory.ReleaseAll()
 	for index, parameter := range query.parameters {
 		x.slots[parameter.slot] = parameters[index]
 	}

@@ -48,11 +48,14 @@ func FindCast(from, to *value.Type) *Function {
 	if from.Element != nil && to.Element != nil {
 		castElement := FindCast(from.Element, to.Element).Call
 		return newCast(from, to, func(c *value.Context, a []value.Value) value.Value {
+			byteCount := 0
 			return value.NewArray(mapSlice(a[0].GetElements(), func(element value.Value) value.Value {
-				if element.IsNull() {
-					return element
+				if c.CheckCanceled(); !element.IsNull() {
+					element = castElement(c, []value.Value{element})
 				}
-				return castElement(c, []value.Value{element})
+				byteCount += value.CountBytes(element)
+				c.RequireMemory(byteCount)
+				return element
 			}))
 		})
 	}

@@ -2,14 +2,22 @@ package function
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
-// maxPatternBytes bounds the memory of a compiled pattern.
-const maxPatternBytes = 1000
+const (
+	maxPatternBytes = 1000
+	// instructionBytes covers an instruction of a compiled pattern, and its state in a match.
+	instructionBytes = 160
+	// maxPatternCacheBytes bounds a statement's compiled patterns, unless there is only one.
+	maxPatternCacheBytes = 16 << 20
+	// maxUncheckedStepCount bounds a match that does not check for a cancellation.
+	maxUncheckedStepCount = 4 << 20
+)
 
 const (
 	escapeText      = `\\[dswDSW[:punct:] ]`
@@ -71,26 +79,71 @@ func replaceEscape(pattern string, a []value.Value) string {
 	return rewritten.String()
 }
 
+// countInstructions returns an upper bound of the size of tree's program, which nested repetitions multiply.
+func countInstructions(tree *syntax.Regexp) int {
+	count := 1 + len(tree.Sub)
+	if tree.Op == syntax.OpLiteral {
+		count = len(tree.Rune)
+	}
+	for _, operand := range tree.Sub {
+		count += countInstructions(operand)
+	}
+	return count * max(1, tree.Min, tree.Max)
+}
+
+// compilePattern reserves the memory of the program, and of a match, before it is built.
+func compilePattern(c *value.Context, key [2]string, translate func(pattern string) string) value.Pattern {
+	if len(key[1]) > maxPatternBytes {
+		panic(value.Errorf(value.ProgramLimitExceeded, "a pattern of %d bytes exceeds the limit of %d", len(key[1]), maxPatternBytes))
+	}
+	expression := "(?s)" + translate(key[1])
+	tree, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
+		panic(value.WrapError(value.InvalidRegularExpression, err))
+	}
+	pattern := value.Pattern{InstructionCount: countInstructions(tree)}
+	// For a program of under 1,000 instructions, package regexp may copy the pattern's character classes into each of them.
+	byteCount := instructionBytes*pattern.InstructionCount + 8*len(key[1])*min(pattern.InstructionCount, 1000)
+	if len(c.Patterns) == 0 || len(c.Patterns) >= 64 || c.PatternBytes+byteCount > maxPatternCacheBytes {
+		c.Memory.ReserveBytes(-c.PatternBytes)
+		c.Patterns, c.PatternBytes = map[[2]string]value.Pattern{}, 0
+	}
+	c.PatternBytes += byteCount
+	c.Memory.ReserveBytes(byteCount)
+	if pattern.Regexp, err = regexp.Compile(expression); err != nil {
+		panic(value.WrapError(value.InvalidRegularExpression, err))
+	}
+	c.Patterns[key] = pattern
+	return pattern
+}
+
+// A cancelableReader supplies the text of a long match.
+type cancelableReader struct {
+	c    *value.Context
+	text *strings.Reader
+}
+
+func (r cancelableReader) ReadRune() (character rune, byteCount int, err error) {
+	r.c.CheckCanceled()
+	return r.text.ReadRune()
+}
+
+func matchPattern(c *value.Context, pattern value.Pattern, text string) bool {
+	if len(text)*pattern.InstructionCount <= maxUncheckedStepCount {
+		return pattern.MatchString(text)
+	}
+	return pattern.MatchReader(cancelableReader{c, strings.NewReader(text)})
+}
+
 func defineMatch(operator string, compile func(pattern string) string, normalize func(text string) string) {
 	for name, expected := range map[string]bool{operator: true, "!" + operator: false} {
 		Define(name, value.Boolean, func(c *value.Context, a []value.Value) value.Value {
 			key := [2]string{operator, a[1].GetText()}
-			checkSearchCost(a[0].GetText(), key[1])
-			compiled := c.Patterns[key]
-			if compiled == nil {
-				if len(key[1]) > maxPatternBytes {
-					panic(value.Errorf(value.ProgramLimitExceeded, "a pattern of %d bytes exceeds the limit of %d", len(key[1]), maxPatternBytes))
-				}
-				var err error
-				if compiled, err = regexp.Compile("(?s)" + compile(key[1])); err != nil {
-					panic(value.WrapError(value.InvalidRegularExpression, err))
-				}
-				if len(c.Patterns) == 0 || len(c.Patterns) >= 64 {
-					c.Patterns = map[[2]string]*regexp.Regexp{}
-				}
-				c.Patterns[key] = compiled
+			pattern, isCached := c.Patterns[key]
+			if !isCached {
+				pattern = compilePattern(c, key, compile)
 			}
-			return value.NewBoolean(compiled.MatchString(normalize(a[0].GetText())) == expected)
+			return value.NewBoolean(matchPattern(c, pattern, normalize(a[0].GetText())) == expected)
 		}, value.Text, value.Text)
 	}
 }

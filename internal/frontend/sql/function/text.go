@@ -17,7 +17,7 @@ func checkTextBytes(byteCount int64) {
 	}
 }
 
-// checkSearchCost bounds the time of one search for a pattern or a set of characters, which cannot be canceled.
+// checkSearchCost bounds the time of one search for a set of characters, which cannot be canceled.
 func checkSearchCost(text, pattern string) {
 	if len(text)*len(pattern) > 4*MaxTextBytes {
 		panic(value.Errorf(value.ProgramLimitExceeded, "a text of %d bytes is too long to search for %d bytes", len(text), len(pattern)))

@@ -227,7 +227,8 @@ func (t *Type) parseArray(c *Context, text string) Value {
 		return NewArray(nil)
 	}
 	var elements []Value
-	for isOpen {
+	for byteCount := 0; isOpen; {
+		c.CheckCanceled()
 		match := arrayElementPattern.FindStringSubmatch(rest)
 		if match == nil {
 			break
@@ -237,6 +238,8 @@ func (t *Type) parseArray(c *Context, text string) Value {
 		} else {
 			elements = append(elements, t.Parse(c, escapePattern.ReplaceAllString(match[1], "$1")+strings.Clone(match[2])))
 		}
+		byteCount += CountBytes(elements[len(elements)-1])
+		c.RequireMemory(2 * byteCount) // The slice is copied when it grows.
 		if rest, isOpen = rest[len(match[0]):], match[3] == ","; !isOpen && rest == "" {
 			return NewArray(elements)
 		}
@@ -244,18 +247,33 @@ func (t *Type) parseArray(c *Context, text string) Value {
 	panic(Errorf(InvalidTextRepresentation, "malformed array literal %.100q, expected one dimension such as {1,2}", text))
 }
 
+const (
+	// maxArrayTextBytes limits the text form of an array.
+	maxArrayTextBytes = 64 << 20
+	// minChargedTextBytes exceeds the earlier rows of a result that the buffer may hold.
+	minChargedTextBytes = 64 << 10
+)
+
 func (t *Type) appendArray(c *Context, buffer []byte, v Value) []byte {
-	texts := make([]string, len(v.GetElements()))
+	start := len(buffer)
+	buffer = append(buffer, '{')
 	for index, element := range v.GetElements() {
-		if element.IsNull() {
-			texts[index] = "NULL"
-			continue
+		if c.CheckCanceled(); index > 0 {
+			buffer = append(buffer, ',')
 		}
-		text := t.Format(c, element)
-		if text == "" || strings.EqualFold(text, "null") || strings.ContainsAny(text, asciiSpaces+`{},"\`) {
-			text = `"` + arrayEscaper.Replace(text) + `"`
+		text := "NULL"
+		if !element.IsNull() {
+			if text = t.Format(c, element); text == "" || strings.EqualFold(text, "null") || strings.ContainsAny(text, asciiSpaces+`{},"\`) {
+				text = `"` + arrayEscaper.Replace(text) + `"`
+			}
 		}
-		texts[index] = text
+		if len(buffer)-start+len(text) > maxArrayTextBytes {
+			panic(Errorf(ProgramLimitExceeded, "the text of an array exceeds the limit of %d bytes", maxArrayTextBytes))
+		}
+		if len(buffer)+len(text) > max(cap(buffer), minChargedTextBytes) {
+			c.RequireMemory(2 * (len(buffer) + len(text))) // The buffer is copied when it grows.
+		}
+		buffer = append(buffer, text...)
 	}
-	return append(buffer, "{"+strings.Join(texts, ",")+"}"...)
+	return append(buffer, '}')
 }

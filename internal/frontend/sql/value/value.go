@@ -5,38 +5,15 @@ package value
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"math"
 	"math/big"
-	"regexp"
 	"slices"
 	"strings"
-	"time"
 	"unsafe"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
-
-// Context is what a function may depend on besides its arguments. It is constant during a statement.
-type Context struct {
-	context.Context
-	// Location is the session's time zone.
-	Location *time.Location
-	// Now is the start of the transaction, and StatementStart that of the execution, in Unix microseconds.
-	Now, StatementStart int64
-	Session             Session
-	// Extension is for functions that another package registers.
-	Extension any
-	// Patterns caches compiled patterns by operator and text.
-	Patterns map[[2]string]*regexp.Regexp
-}
-
-// Session gives functions access to the connection's state.
-type Session interface {
-	// GetSetting returns what SHOW prints.
-	GetSetting(name string) (setting string, exists bool)
-}
 
 // Value is an immutable SQL value, whose Type is known from its expression. The zero Value is NULL.
 //
