@@ -33,6 +33,8 @@ type attempt struct {
 	pending     rpc.PendingCall
 	// replyTimeoutCount counts the operation's earlier attempts that ended with errSilent.
 	replyTimeoutCount int
+	// followsSilence is set if the operation has already waited for the silence of another connection.
+	followsSilence bool
 
 	// The watchdog sets these fields.
 	previous, next *call
@@ -44,6 +46,7 @@ type attempt struct {
 // sendRequest starts an attempt of o to destination.
 func (c *call) sendRequest(o *operation, method rpc.Method, destination *route) {
 	c.attempt = attempt{table: o.table, ctx: o.ctx, destination: *destination, replyTimeoutCount: o.replyTimeoutCount}
+	c.followsSilence = o.silentConnection != nil && o.silentConnection != destination.server.connection
 	if destination.server.connection == nil {
 		c.onResult(nil, &rpc.TransportError{Address: "the owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved})
 		return

@@ -44,6 +44,8 @@ type operation struct {
 	lastErr           error
 	hasRedialed       bool
 	replyTimeoutCount int
+	// silentConnection is nil, or the last one for which an attempt has waited through firstReplyTimeout of silence.
+	silentConnection *rpc.Client
 }
 
 // retryPlan says when to repeat a failed attempt. A change of its route ends the
@@ -165,6 +167,9 @@ func (o *operation) recordFailedAttempt(failed *attempt, err error) {
 	}
 	if errors.Is(err, errSilent) {
 		o.replyTimeoutCount++
+	}
+	if start := failed.silence.start; errors.Is(err, errSilent) || errors.Is(err, errRerouted) && !start.IsZero() && time.Since(start) >= firstReplyTimeout {
+		o.silentConnection = failed.destination.server.connection
 	}
 }
 

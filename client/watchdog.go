@@ -222,7 +222,9 @@ func (w *watchdog) checkStalledCall(c *call, now time.Time) error {
 	if _, hasDeadline := c.ctx.Deadline(); !hasDeadline && age >= w.timeout {
 		return context.DeadlineExceeded
 	}
-	if max(age, silenceDuration) < firstReplyTimeout<<c.replyTimeoutCount || !w.isSilent(connection, silenceDuration) {
+	isDue := max(age, silenceDuration) >= firstReplyTimeout<<c.replyTimeoutCount && w.isSilent(connection, silenceDuration)
+	// A second long timeout would take the operation beyond the 30 s in which a region must serve.
+	if !isDue && (!c.followsSilence || silenceDuration < firstReplyTimeout) {
 		return nil
 	}
 	w.router.slowServers.RecordFailure(connection)

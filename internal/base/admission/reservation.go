@@ -143,6 +143,15 @@ func (r *Reservation) Acquire(ctx context.Context, byteCount int, timeout time.D
 	return r.waitForClass(ctx, r.pool.getClass(byteCount), byteCount, timeout)
 }
 
+// AcquireWithoutShedding is Acquire that only timeout or ctx ends. The caller must bound the number of such waiters.
+func (r *Reservation) AcquireWithoutShedding(ctx context.Context, byteCount int, timeout time.Duration) error {
+	r.Release()
+	if r.TryResize(byteCount) {
+		return nil
+	}
+	return r.waitWithTerms(ctx, r.pool.getClass(byteCount), byteCount, timeout, Terms{HasBegun: true})
+}
+
 // AcquireWithReserve is Acquire, but waits for reserve if the size class has no room.
 func (r *Reservation) AcquireWithReserve(ctx context.Context, reserve Reserve, byteCount int, timeout time.Duration) error {
 	r.Release()
@@ -153,12 +162,16 @@ func (r *Reservation) AcquireWithReserve(ctx context.Context, reserve Reserve, b
 }
 
 func (r *Reservation) waitForClass(ctx context.Context, class *sizeClass, byteCount int, timeout time.Duration) error {
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	var terms Terms
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		terms = Terms{Timeout: max(time.Until(deadline), 1), HasBegun: r.hasBegun}
 	}
+	return r.waitWithTerms(ctx, class, byteCount, timeout, terms)
+}
+
+func (r *Reservation) waitWithTerms(ctx context.Context, class *sizeClass, byteCount int, timeout time.Duration, terms Terms) error {
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	if !class.waitForBytes(waitContext, byteCount, terms) {
 		return cmp.Or(ctx.Err(), r.pool.refuseBytes(byteCount))
 	}

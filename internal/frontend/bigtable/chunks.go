@@ -16,6 +16,8 @@ const (
 	// messageBytes is the size at which a message is sent. It is below sendQuotaBytes,
 	// so that one message is encoded while another is written.
 	messageBytes = 56 << 10
+	// A message of up to maxCopiedMessageBytes waits for its caller in a buffer of its own size.
+	maxCopiedMessageBytes = 8 << 10
 	// largeRowBytes is the size above which a row may exceed gRPC's default limit
 	// of 4 MiB per message.
 	largeRowBytes = 3 << 20
@@ -216,6 +218,11 @@ func (w *chunkWriter) flushChunks() error {
 	}
 	message := w.chunks
 	w.chunks = nil
+	if len(message) <= maxCopiedMessageBytes {
+		pooled := message
+		message = append(make([]byte, 0, max(len(pooled), minPooledBytes)), pooled...)
+		putMessageBuffer(&pooled)
+	}
 	return w.sendEncoded(message)
 }
 

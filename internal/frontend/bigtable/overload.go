@@ -37,6 +37,7 @@ const (
 var (
 	errTooManyCalls     = status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
 	tooManyCallsRefusal = newRefusal(errTooManyCalls)
+	unsentRefusal       = newRefusal(status.Error(codes.Unavailable, "the connection has too many replies that its caller has not read"))
 	shedReadRefusal     = newRefusal(status.Error(codes.ResourceExhausted, "the gateway is overloaded"))
 	// The headers of a write do not show whether an earlier attempt has applied.
 	shedWriteRefusal = newRefusal(markOutcomeUnknown(errors.New("the gateway is overloaded")))
@@ -79,6 +80,9 @@ type load struct {
 
 // checkCall is a pingconn.CheckCall. An attempt with a cookie has begun, and passes.
 func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
+	if call.Unsent.ExceedsShare(getUnsentLimit(s.budget)) && !call.HasCookie {
+		return unsentRefusal.encoded
+	}
 	isRead := call.FullMethodName == bigtablepb.Bigtable_ReadRows_FullMethodName
 	if !isRead && (call.FullMethodName != bigtablepb.Bigtable_MutateRow_FullMethodName || call.HasCookie) {
 		return nil

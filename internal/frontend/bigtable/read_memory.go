@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 const (
@@ -141,9 +142,12 @@ func (m *readMemory) releaseScratch() {
 	m.readScratch, m.hasLargeRow = nil, false
 }
 
-// releaseMemory ends the call. gRPC would keep unread messages after that.
+// getUnsentLimit bounds the replies that wait for their callers after their handlers have returned.
+func getUnsentLimit(budget *admission.Budget) int64 { return budget.CapacityBytes / 3 }
+
+// releaseMemory ends the call. gRPC keeps unread messages after that, so they must be charged to the connection.
 func (r *rowReader) releaseMemory(ctx context.Context) {
-	if r.writer.totalBytes > sendQuotaBytes {
+	if r.writer.totalBytes > sendQuotaBytes || !pingconn.TryChargeReply(ctx, int32(r.writer.queuedBytes.Load()), getUnsentLimit(r.budget)) {
 		_ = r.waitForCaller(ctx) // It fails only if the stream has ended, which frees the messages.
 	}
 	r.releaseScratch()

@@ -79,7 +79,12 @@ func (s *admittedStream) RecvMsg(request any) error {
 		}
 	}
 	assumedBytes := estimateRequestBytes(length, min(length/assumedElementSpacing, maxAssumedElementCount))
-	if err := s.memory.Acquire(ctx, assumedBytes, admissionTimeout); err != nil {
+	acquireMemory := s.memory.Acquire
+	// No client retries such a call. Its wait buffers little, and maxCallCount bounds the waiters.
+	if method, _ := grpc.Method(ctx); length < minBulkRequestBytes && isSentOnce(method) {
+		acquireMemory = s.memory.AcquireWithoutShedding
+	}
+	if err := acquireMemory(ctx, assumedBytes, admissionTimeout); err != nil {
 		return err
 	}
 	frames, err := s.readBody(source, length)

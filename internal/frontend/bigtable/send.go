@@ -26,6 +26,9 @@ const (
 	maxOrdinaryReadBytes = 2 * pageBytes
 )
 
+// gRPC reports only the buffers with a capacity of at least minPooledBytes.
+const minPooledBytes = 1<<10 + 1
+
 // messageBuffers holds, at each index, buffers with a capacity of messageBytes<<index.
 var messageBuffers [4]sync.Pool
 
@@ -40,6 +43,12 @@ func getMessageBuffer(byteCount int) []byte {
 		byteCount = messageBytes << class
 	}
 	return make([]byte, 0, byteCount)
+}
+
+func putMessageBuffer(buffer *[]byte) {
+	if class := findSizeClass(cap(*buffer)); class < len(messageBuffers) && cap(*buffer) == messageBytes<<class {
+		messageBuffers[class].Put(buffer)
+	}
 }
 
 // passthroughCodec sends a mem.Buffer as it is.
@@ -72,7 +81,6 @@ func newSendQueue(stream grpc.ServerStream) *sendQueue {
 
 // sendMessage encodes message into a buffer that is large enough for gRPC to report.
 func (q *sendQueue) sendMessage(message proto.Message) error {
-	const minPooledBytes = 1<<10 + 1
 	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, minPooledBytes), message)
 	if err != nil {
 		return err
@@ -116,9 +124,7 @@ func (q *sendQueue) beginWait() (endWait func()) {
 // Put implements mem.BufferPool.
 func (q *sendQueue) Put(message *[]byte) {
 	q.queuedBytes.Add(-int64(cap(*message)))
-	if class := findSizeClass(cap(*message)); class < len(messageBuffers) && cap(*message) == messageBytes<<class {
-		messageBuffers[class].Put(message)
-	}
+	putMessageBuffer(message)
 	select {
 	case q.written <- struct{}{}:
 	default:

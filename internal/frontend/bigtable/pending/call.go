@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -49,7 +50,9 @@ func (w *Write) mayHaveApplied() bool { return w.Err == nil || w.isUnknown() }
 
 // Call is a gRPC call from before its first write until its reply is confirmed or lost.
 type Call struct {
-	tracker    *Tracker
+	tracker *Tracker
+	// number orders the calls of the tracker.
+	number     uint64
 	writes     []*Write
 	digests    []Digest
 	stream     context.Context
@@ -107,14 +110,14 @@ func (t *Tracker) addCall(ctx context.Context, c *Call) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	c.isLost = !c.connection.WatchReply(c.streamID, c.endReply)
-	earlier := t.indexCall(c)
+	t.indexCall(c)
 	if t.arrivals.recordCall(c) {
 		c.liveIssueTime = time.UnixMicro(0) // The first request id then waits for probeCaller.
 	}
 	for time.Since(t.tickTime) > pauseThreshold && ctx.Err() == nil {
 		t.awaitEvent(ctx, t.ticked)
 	}
-	t.resolveAbandonedCalls(ctx, c.connection, earlier)
+	t.resolveAbandonedCalls(ctx, c)
 	if err := t.importLiveRecords(ctx, c.digests); err != nil {
 		return err
 	}
@@ -141,23 +144,33 @@ func (t *Tracker) addCall(ctx context.Context, c *Call) error {
 	return nil
 }
 
-// indexCall adds c to t.calls, and returns the other calls that have one of its digests.
-func (t *Tracker) indexCall(c *Call) (earlier map[*Call]bool) {
+// indexCall adds c to t.calls, whose lists ascend by number.
+func (t *Tracker) indexCall(c *Call) {
+	t.callCount++
+	c.number = t.callCount
 	for index := range c.writes {
 		digest := c.writes[index].Digest
-		equal := t.calls[digest]
-		if digest == 0 || len(equal) > 0 && equal[len(equal)-1] == c {
-			continue
+		if equal := t.calls[digest]; digest != 0 && (len(equal) == 0 || equal[len(equal)-1] != c) {
+			t.calls[digest], c.digests = append(equal, c), append(c.digests, digest)
 		}
-		if earlier == nil && len(equal) > 0 {
-			earlier = map[*Call]bool{}
-		}
-		for _, other := range equal {
-			earlier[other] = true
-		}
-		t.calls[digest], c.digests = append(equal, c), append(c.digests, digest)
 	}
-	return earlier
+}
+
+// listEarlierCalls yields each unresolved call that precedes c, once for each digest that they share. Thousands of
+// calls may be equal, so a visit must allocate nothing and read no clock. The mutex must be held throughout.
+func (t *Tracker) listEarlierCalls(c *Call) iter.Seq[*Call] {
+	return func(yield func(*Call) bool) {
+		for _, digest := range c.digests {
+			for _, other := range t.calls[digest] {
+				if other.number >= c.number {
+					break
+				}
+				if !yield(other) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // awaitEvent releases the mutex while it waits, and returns false if ctx ends first.
@@ -172,50 +185,71 @@ func (t *Tracker) awaitEvent(ctx context.Context, event <-chan struct{}) bool {
 	}
 }
 
-// resolveAbandonedCalls gives unconfirmed records to each of earlier that its caller may be
-// resending on connection. A caller may have left another connection without the gateway
+// resolveAbandonedCalls gives unconfirmed records to each earlier equal call that the caller of c may be
+// resending. A caller may have left another connection without the gateway
 // noticing, so that one must answer a ping, which also delivers its cancellations.
-func (t *Tracker) resolveAbandonedCalls(ctx context.Context, connection *pingconn.Conn, earlier map[*Call]bool) {
-	if len(earlier) == 0 {
-		return
-	}
-	probes := map[*pingconn.Conn]<-chan struct{}{}
-	for other := range earlier {
-		if other.connection != connection && probes[other.connection] == nil && !other.isAbandoned() {
-			probes[other.connection] = other.connection.SendProbe()
-		}
-	}
-	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	for _, probed := range probes {
-		t.awaitEvent(probeContext, probed)
-	}
+func (t *Tracker) resolveAbandonedCalls(ctx context.Context, c *Call) {
+	silent := t.probeOtherConnections(ctx, c)
 	if ctx.Err() != nil {
 		return
 	}
-	for other := range earlier {
-		if probed := probes[other.connection]; probed != nil {
-			select {
-			case <-probed:
-			default:
-				other.isLost = true
-			}
+	abandoned, now := map[*Call]bool{}, time.Now()
+	for other := range t.listEarlierCalls(c) {
+		if other.isLost = other.isLost || slices.Contains(silent, other.connection); other.isAbandonedAt(now) {
+			abandoned[other] = true
 		}
-		if other.isAbandoned() && t.awaitEvent(ctx, other.finished) {
+	}
+	for other := range abandoned {
+		if t.awaitEvent(ctx, other.finished) {
 			t.resolveCall(other, false)
 		}
 	}
 }
 
-// isAbandoned compares the deadline, because its timer may not have fired yet after a pause.
-func (c *Call) isAbandoned() bool {
-	if c.isLost || !c.expiryTime.IsZero() && time.Now().After(c.expiryTime) {
+// probeOtherConnections returns the connections of the earlier equal calls that have not answered a ping.
+func (t *Tracker) probeOtherConnections(ctx context.Context, c *Call) (silent []*pingconn.Conn) {
+	probes, previous, now := map[*pingconn.Conn]<-chan struct{}{}, c.connection, time.Now()
+	for other := range t.listEarlierCalls(c) {
+		if other.connection == c.connection || other.connection == previous {
+			continue
+		}
+		if probes[other.connection] == nil {
+			if other.isAbandonedAt(now) {
+				continue
+			}
+			probes[other.connection] = other.connection.SendProbe()
+		}
+		previous = other.connection
+	}
+	if len(probes) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	for _, probed := range probes {
+		t.awaitEvent(ctx, probed)
+	}
+	for connection, probed := range probes {
+		select {
+		case <-probed:
+		default:
+			silent = append(silent, connection)
+		}
+	}
+	return silent
+}
+
+func (c *Call) isAbandoned() bool { return c.isAbandonedAt(time.Now()) }
+
+// isAbandonedAt compares the deadline, because its timer may not have fired yet after a pause.
+func (c *Call) isAbandonedAt(now time.Time) bool {
+	if c.isLost || !c.expiryTime.IsZero() && now.After(c.expiryTime) {
 		return true
 	}
 	if c.replyTime.IsZero() {
 		return c.stream.Err() != nil
 	}
-	return time.Since(c.replyTime) > confirmationTimeout
+	return now.Sub(c.replyTime) > confirmationTimeout
 }
 
 // prioritizeUnsettledRecords makes addWrite use the ids that may still apply, even for withheld writes.

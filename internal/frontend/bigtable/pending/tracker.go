@@ -48,6 +48,8 @@ type Tracker struct {
 	calls       map[Digest][]*Call
 	unconfirmed map[Digest][]unconfirmedRecord
 	unread      map[*pingconn.Conn]map[Digest]*mappedRecord
+	// callCount counts the calls that have begun.
+	callCount uint64
 	// repliedCalls are those of calls that have finished.
 	repliedCalls map[*Call]bool
 	// tick counts the intervals in which the process ran. ticked is closed at the next one.

@@ -29,13 +29,13 @@ const ackDelay = 250 * time.Millisecond
 
 // WrapCredentials returns credentials that make each connection of a server a Conn.
 func WrapCredentials(base credentials.TransportCredentials, checkCall CheckCall) credentials.TransportCredentials {
-	return wrappedCredentials{base, checkCall, new(atomic.Int64)}
+	return wrappedCredentials{base, checkCall, new(atomic.Int64), new(atomic.Int64)}
 }
 
 type wrappedCredentials struct {
 	credentials.TransportCredentials
-	checkCall     CheckCall
-	openCallCount *atomic.Int64
+	checkCall                  CheckCall
+	openCallCount, unsentBytes *atomic.Int64
 }
 
 func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -45,6 +45,7 @@ func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 		return nil, nil, err
 	}
 	conn := newConn(secured, newCallFilter(w.checkCall, w.openCallCount))
+	conn.filter.totalUnsentBytes = w.unsentBytes
 	if socket, isTCP := socket.(*rawSocket); isTCP {
 		socket.onRead = conn.recordRead
 	}
@@ -181,6 +182,9 @@ func (c *Conn) readFrames(buffer []byte) (int, error) {
 			c.recordPingTime(pingTime)
 		}
 	}
+	if len(ackPayloads) > 0 && c.hasDuePing() {
+		go c.insertFrame(nil)
+	}
 	c.probeBacklog()
 	if hasGoAway {
 		c.receiveGoAway()
@@ -236,7 +240,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 				calls, code := value.([]refusedCall), http2.ErrCodeRefusedStream
 				if endOffset >= resetFrameBytes {
 					copyUpTo(endOffset - resetFrameBytes)
-					c.output = appendRefusals(c.output, calls[:1])
+					c.output = appendStatus(c.output, calls[0])
 					code = http2.ErrCodeNo
 				}
 				replaceCode(endOffset, code)

@@ -65,6 +65,8 @@ type Call struct {
 	Timeout, ReadDelay time.Duration
 	// OpenCallCount counts the server's other calls that have no status yet.
 	OpenCallCount int64
+	// Unsent has the replies that wait for their callers.
+	Unsent UnsentBytes
 }
 
 // callFilter passes the received bytes on unchanged, except for the HEADERS frames of refused calls.
@@ -91,7 +93,7 @@ type callFilter struct {
 
 func newCallFilter(checkCall CheckCall, openCallCount *atomic.Int64) *callFilter {
 	f := &callFilter{checkCall: checkCall, passBytes: len(http2.ClientPreface)}
-	f.totalCount, f.streamIDs = openCallCount, map[uint32]struct{}{}
+	f.totalCount, f.totalUnsentBytes, f.streams = openCallCount, new(atomic.Int64), map[uint32]openStream{}
 	f.decoder = hpack.NewDecoder(headerTableBytes, func(field hpack.HeaderField) {
 		if field.Name == ":path" {
 			f.call.FullMethodName = field.Value
@@ -162,7 +164,7 @@ func (f *callFilter) tryRefuseCall(frame []byte, readDelay time.Duration) bool {
 	if f.decoder == nil {
 		return false
 	}
-	f.call = Call{ReadDelay: readDelay, OpenCallCount: f.totalCount.Load()}
+	f.call = Call{ReadDelay: readDelay, OpenCallCount: f.totalCount.Load(), Unsent: f.getUnsentBytes()}
 	if _, err := f.decoder.Write(block); err != nil || isComplete && f.decoder.Close() != nil {
 		f.decoder = nil
 		return false
@@ -197,11 +199,17 @@ func (f *callFilter) flushCarrier() {
 	f.carriedBlocks, f.carriedCalls = f.carriedBlocks[:0], f.carriedCalls[:0]
 }
 
+// appendRefusals resets each stream after its status. gRPC grants it no window, so its caller could not finish a large request.
 func appendRefusals(frames []byte, calls []refusedCall) []byte {
 	for _, call := range calls {
-		frames = append(appendHeadersHeader(frames, call.streamID, len(call.refusal)), call.refusal...)
+		frames = append(appendStatus(frames, call), 0, 0, errorCodeBytes, byte(http2.FrameRSTStream), 0)
+		frames = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(frames, call.streamID), uint32(http2.ErrCodeNo))
 	}
 	return frames
+}
+
+func appendStatus(frames []byte, call refusedCall) []byte {
+	return append(appendHeadersHeader(frames, call.streamID, len(call.refusal)), call.refusal...)
 }
 
 // appendHeadersHeader begins a HEADERS frame that ends its stream.

@@ -235,12 +235,12 @@ func FuzzFilterWithoutRefusalsChangesNoByte(f *testing.F) {
 }
 
 func TestRefusalsAreWrittenWithTheResetOfTheirCarrierAtEverySplit(t *testing.T) {
-	encodeReset := func(code http2.ErrCode) []byte {
+	encodeReset := func(streamID uint32, code http2.ErrCode) []byte {
 		var frame bytes.Buffer
-		require.NoError(t, http2.NewFramer(&frame, nil).WriteRSTStream(1, code))
+		require.NoError(t, http2.NewFramer(&frame, nil).WriteRSTStream(streamID, code))
 		return frame.Bytes()
 	}
-	reset, ping := encodeReset(http2.ErrCodeProtocol), encodePing(7)
+	reset, ping := encodeReset(1, http2.ErrCodeProtocol), encodePing(7)
 	stream := slices.Concat(ping, reset, ping)
 	for offset := range stream {
 		base := &recordingConn{}
@@ -251,10 +251,11 @@ func TestRefusalsAreWrittenWithTheResetOfTheirCarrierAtEverySplit(t *testing.T) 
 			require.NoError(t, err)
 			require.Len(t, part, length)
 		}
-		firstRefusal := slices.Concat(appendRefusals(nil, []refusedCall{{1, testRefusal}}), encodeReset(http2.ErrCodeNo))
+		firstRefusal := slices.Concat(appendStatus(nil, refusedCall{1, testRefusal}), encodeReset(1, http2.ErrCodeNo))
 		if offset > len(ping) && offset < len(ping)+len(reset) {
-			firstRefusal = encodeReset(http2.ErrCodeRefusedStream)
+			firstRefusal = encodeReset(1, http2.ErrCodeRefusedStream)
 		}
-		require.Equal(t, slices.Concat(ping, firstRefusal, appendRefusals(nil, []refusedCall{{3, testRefusal}}), ping), base.takeWritten(), "offset=%d", offset)
+		secondRefusal := slices.Concat(appendStatus(nil, refusedCall{3, testRefusal}), encodeReset(3, http2.ErrCodeNo))
+		require.Equal(t, slices.Concat(ping, firstRefusal, secondRefusal, ping), base.takeWritten(), "offset=%d", offset)
 	}
 }

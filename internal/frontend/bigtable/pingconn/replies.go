@@ -14,15 +14,18 @@ import (
 // caller also sends one when it gives up a silent connection, but only after 10 s or more.
 const maxGoAwayDelay = time.Second
 
+// maxUnansweredPingCount is below the 1,000 at which nghttp2, and so Node, ends a connection. Further due pings become one.
+const maxUnansweredPingCount = 256
+
 // replyWatcher follows the replies of a connection from their last frame to the acknowledgment of the next ping.
 type replyWatcher struct {
 	mutex sync.Mutex
 	// byStream holds the callback of each watched reply.
 	byStream map[uint32]func(isReceived bool)
 	// awaited is ordered by pingNumber.
-	awaited   []awaitedAck
-	pingCount uint64
-	isClosed  bool
+	awaited                  []awaitedAck
+	pingCount, answeredCount uint64
+	isClosed                 bool
 }
 
 // awaitedAck is a reply that has been written, or a probe.
@@ -94,11 +97,22 @@ func (w *replyWatcher) awaitAck(streamID uint32, probed chan struct{}) {
 	}
 }
 
-// appendDuePing appends a ping to frames if an element of awaited has none yet.
+// hasDuePing reports whether an element of awaited has no ping yet, and another may be sent.
+func (w *replyWatcher) hasDuePing() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.hasDuePingLocked()
+}
+
+func (w *replyWatcher) hasDuePingLocked() bool {
+	return len(w.awaited) > 0 && w.awaited[len(w.awaited)-1].pingNumber > w.pingCount && w.pingCount-w.answeredCount < maxUnansweredPingCount
+}
+
+// appendDuePing appends a ping to frames if hasDuePing.
 func (w *replyWatcher) appendDuePing(frames []byte) []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.awaited) == 0 || w.awaited[len(w.awaited)-1].pingNumber <= w.pingCount {
+	if !w.hasDuePingLocked() {
 		return frames
 	}
 	w.pingCount++
@@ -109,6 +123,9 @@ func (w *replyWatcher) appendDuePing(frames []byte) []byte {
 // For any other, it returns when the ping became due.
 func (w *replyWatcher) receiveAck(payload uint64) (pingTime time.Time) {
 	w.mutex.Lock()
+	if payload <= w.pingCount {
+		w.answeredCount = max(w.answeredCount, payload)
+	}
 	count := 0
 	for payload <= w.pingCount && count < len(w.awaited) && w.awaited[count].pingNumber <= payload {
 		count++
