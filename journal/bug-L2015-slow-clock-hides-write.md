@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** The region refused a hidden write only within one millisecond.
 - **Fix:** It refuses every current write below a visible version that the server may have dated. [The decision](timestamp-origin.md) has the rule.
 - **Rejected:** Raising the write's timestamp, a tolerance, and a mark on each cell; see there.
-- **Cost:** Concurrent writes of one column with both kinds of timestamp can be refused. A log record with current client timestamps has one more byte, and a server with such writes 1 MiB of hashes.
+- **Cost:** Concurrent writes of one column with both kinds of timestamp can be refused. A log record without a server timestamp has one more byte, and a server with current client timestamps 1 MiB of hashes.
 - **Test:** `TestWriteFromASlowClockIsRefusedIfAServerTimestampHidesIt` and `TestOriginOfTimestampsSurvivesChangesOfTheRegion`. The other tests of `hidden_write_test.go` guard the writes that must apply.

@@ -45,6 +45,7 @@ func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Ran
 
 // rewindCursor moves current back to callTime. It subtracts the elapsed time from the regions' clocks, which
 // needs no wall clock of the gateway. The result may precede callTime by the duration of that round.
+// A region with change.SteppedClockTime keeps its position.
 func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time, retention time.Duration) (client.ChangeCursor, error) {
 	keys := client.Range{Start: current.Positions[0].Keys.Start, End: current.Positions[len(current.Positions)-1].Keys.End}
 	clocks, err := findCurrentCursor(ctx, table, keys, change.ProbeTime, change.ProbeTime)
@@ -52,17 +53,22 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 		return current, err
 	}
 	startTime := clocks.GetWatermark() - time.Since(callTime).Microseconds()
-	if !slices.ContainsFunc(current.Positions, func(position client.ChangePosition) bool { return position.Time > startTime }) {
-		return current, nil
-	}
-	lowerTimes := func(maxTime int64) {
-		for index := range current.Positions {
-			current.Positions[index].Time = min(current.Positions[index].Time, maxTime)
+	stepped := slices.DeleteFunc(clocks.Positions, func(position client.ChangePosition) bool { return position.Time != change.SteppedClockTime-1 })
+	isRewound := false
+	for index := range current.Positions {
+		position := &current.Positions[index]
+		isStepped := slices.ContainsFunc(stepped, func(other client.ChangePosition) bool { return !other.Keys.Intersect(position.Keys).IsEmpty() })
+		if position.Time > startTime && !isStepped {
+			position.Time, isRewound = startTime, true
 		}
 	}
-	lowerTimes(startTime)
+	if !isRewound {
+		return current, nil
+	}
 	if _, err = readNextCursor(ctx, table, current, 0); errors.Is(err, client.ErrChangesExpired) {
-		lowerTimes(0) // The retention has just begun, and the first batch resolves this time to its start.
+		for index := range current.Positions {
+			current.Positions[index].Time = 0 // The retention has just begun, and the first batch resolves this time to its start.
+		}
 		current, err = readNextCursor(ctx, table, current, 0)
 		if delay := time.Since(callTime); err == nil && delay >= retention {
 			err = fmt.Errorf("the stream started %v after its call, expected less than the retention of %v: %w", delay, retention, client.ErrChangesExpired)

@@ -207,3 +207,17 @@ func TestChangeStreamHasAWriteThatBeginsJustAfterItsCall(t *testing.T) {
 		require.Equal(t, []string{"k1 a:q=later"}, listTexts(changes))
 	})
 }
+
+func TestChangeStreamHasNoEarlierWriteAfterABackwardStep(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.enableChangeStream()
+		f.setClusterTimeOffset(30 * time.Second)
+		f.putValue("k1", "ahead")
+		f.setClusterTimeOffset(0)
+		f.putValue("k1", "earlier")
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Second, func() { assert.NoError(t, f.setNatively("k1", "later")) })
+		changes := f.readChanges(&changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(time.Minute))})
+		require.Equal(t, []string{"k1 a:q=later"}, listTexts(changes))
+	})
+}

@@ -121,6 +121,28 @@ func TestLowerTimestampIsAcceptedUnlessItIsCurrentAndHiddenByAServerTimestamp(t 
 	})
 }
 
+func TestOtherOperationsOfAMutationLeaveTheOriginOfItsCells(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const (
+			trimText  = `mutations { delete_from_column { family_name: "a" column_qualifier: "q" time_range { end_timestamp_micros: 1000 } } }`
+			otherText = `mutations { set_cell { family_name: "b" timestamp_micros: -1 } }`
+		)
+		ctx, lower := t.Context(), formatSetAt(time.Now().Add(-time.Second), "lower")
+		require.NoError(t, f.mutateRow(ctx, "k1-trim", formatSetNow("higher")+trimText))
+		require.NoError(t, f.native.MoveRegion(ctx, []byte("k1"), ""))
+		require.NoError(t, f.mutateRow(ctx, "k1-trim", lower+trimText), "the region has no server timestamp")
+
+		require.NoError(t, f.mutateRow(ctx, "k1-other", formatSetNow("higher")+otherText))
+		require.NoError(t, getError(f.data.CheckAndMutateRow(ctx, parseMessage[bigtablepb.CheckAndMutateRowRequest](
+			`table_name: %q row_key: "k1-else" true_%s false_%s`, tableName, otherText, formatSetNow("higher")))))
+		require.NoError(t, f.setNatively("k1-server", "server"))
+		require.NoError(t, f.mutateRow(ctx, "k1-server", trimText))
+		require.NoError(t, f.mutateRow(ctx, "k1-other", lower+otherText))
+		require.NoError(t, f.mutateRow(ctx, "k1-else", lower))
+		requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(ctx, "k1-server", lower))
+	})
+}
+
 func TestWriteIsNotHiddenAfterAStepOfClusterTime(t *testing.T) {
 	for _, isCorrected := range []bool{false, true} {
 		runInBothGranularities(t, func(t *testing.T, f *fixture) {

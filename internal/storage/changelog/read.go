@@ -41,6 +41,8 @@ func (v *View) ReadPage(query change.Query, clusterTime int64) (change.Page, err
 	if query.From.Time == change.ProbeTime {
 		switch {
 		case v.HasUndecidedTail:
+		case query.Until == change.ProbeTime && v.Clock.GetNextStamp(clusterTime).Lead != 0:
+			page.Next = change.Position{Time: change.SteppedClockTime}
 		case query.Until == change.ProbeTime:
 			page.Next = change.Position{Time: v.Clock.GetNextStamp(clusterTime).Time}
 		default:

@@ -31,17 +31,13 @@ func hashCell(tableID uint64, key []byte, cell *row.Cell) uint64 {
 	return xxhash.Sum64(encoded)
 }
 
-func (c *clientCellCache) addCells(tableID uint64, written *row.Row) {
+func (c *clientCellCache) addCell(tableID uint64, key []byte, cell *row.Cell) {
 	if c.sets.Load() == nil {
 		c.sets.CompareAndSwap(nil, new([clientCellSetCount]clientCellSet))
 	}
-	sets := c.sets.Load()
-	var cells row.CellReader
-	for cells.Reset(written); cells.Next(); {
-		hash := hashCell(tableID, written.Key, &cells.Cell)
-		set := &sets[hash%clientCellSetCount]
-		set.hashes[set.addedCount.Add(1)%clientCellWayCount].Store(hash)
-	}
+	hash := hashCell(tableID, key, cell)
+	set := &c.sets.Load()[hash%clientCellSetCount]
+	set.hashes[set.addedCount.Add(1)%clientCellWayCount].Store(hash)
 }
 
 func (c *clientCellCache) containsCell(tableID uint64, key []byte, cell *row.Cell) bool {

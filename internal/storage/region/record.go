@@ -37,7 +37,7 @@ type record struct {
 	delta  row.Delta
 	keys   row.Range
 	change changelog.Stamp
-	// hasClientTimestamps is set if a client has dated each cell of delta, and one of them with a current time.
+	// hasClientTimestamps is set if the server has dated no new cell of delta.
 	hasClientTimestamps bool
 	// deletionCheck is an encoded change.DeletionCheck.
 	deletionCheck []byte

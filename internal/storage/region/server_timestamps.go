@@ -31,9 +31,7 @@ func (r *Region) getServerTimestampBound() int64 {
 
 // trackTimestampOrigin follows each new or replayed record with cells, of which the highest has maxCellTimestamp.
 func (r *Region) trackTimestampOrigin(applied *record, maxCellTimestamp int64) {
-	if applied.hasClientTimestamps {
-		r.engine.clientCells.addCells(r.tableID, &applied.delta.Row)
-	} else {
+	if !applied.hasClientTimestamps {
 		// A higher cell has a client's timestamp, or follows a cell that has.
 		r.maxServerTimestamp = max(r.maxServerTimestamp, min(maxCellTimestamp, row.RoundUp(applied.Timestamp, microsecondsPerMillisecond)))
 	}
@@ -48,18 +46,24 @@ func getMinCurrentTimestamp(mutation *row.Mutation, now *regionclock.WriteTime) 
 	return currentTime - row.MaxCallerDelay.Microseconds()
 }
 
-// hasCurrentClientTimestamps reports whether the caller has dated each cell that mutation writes, and one of them with a current time.
-func hasCurrentClientTimestamps(mutation *row.Mutation, now *regionclock.WriteTime) bool {
-	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
-		for index := range operations {
-			// A deletion of a time range writes the other versions again.
-			if operation := &operations[index]; !operation.HasExplicitTimestamp() && operation.Kind != row.DeleteRow && operation.Kind != row.DeleteFamily &&
-				(operation.Kind != row.DeleteColumn || !operation.TimeRange.IsUnbounded()) {
-				return false
+// cacheClientCells takes the list of operations that executed applies, before their resolution. It reports whether the
+// server dates none of their cells. The versions that a deletion of a time range writes again keep their origin.
+func (r *Region) cacheClientCells(executed *write, operations []row.Operation, now *regionclock.WriteTime) (hasClientTimestamps bool) {
+	if now.IsReplay {
+		return false
+	}
+	hasClientTimestamps, minTimestamp := true, getMinCurrentTimestamp(executed.mutation, now)
+	for index := range operations {
+		switch operation := &operations[index]; {
+		case operation.HasExplicitTimestamp():
+			if operation.Timestamp >= minTimestamp {
+				r.engine.clientCells.addCell(r.tableID, executed.key, &row.Cell{Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.Timestamp})
 			}
+		case operation.Kind == row.SetCell || operation.Kind == row.Increment || operation.Kind == row.Append:
+			hasClientTimestamps = false
 		}
 	}
-	return !now.IsReplay && mutation.GetMaxExplicitTimestamp() >= getMinCurrentTimestamp(mutation, now)
+	return hasClientTimestamps
 }
 
 // getCheckedTimes returns the argument of resolve.MayBeHidden for mutation, or the zero range if no operation is in it. A

@@ -103,7 +103,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if err := checkTimestamps(set.schema, executed.mutation, &now); err != nil {
 		return err
 	}
-	built.hasClientTimestamps = hasCurrentClientTimestamps(executed.mutation, &now)
+	requested := operations
 	needsRead := needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation) ||
 		resolve.MayFollowFutureVersion(executed.mutation, now.CellTimestamp, set.getMaxCellTimestamp()) || r.getCheckedTimes(executed.mutation, &now).End != 0
 	if needsRead {
@@ -122,8 +122,9 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 			return ErrWouldBlock
 		}
 		operations, now, executed.readExpiryTime = resolved.operations, resolved.time, resolved.readExpiryTime
-		built.RecordTime, built.result = now.RecordTime, resolved.result
+		built.RecordTime, built.result, requested = now.RecordTime, resolved.result, resolved.requested
 	}
+	built.hasClientTimestamps = r.cacheClientCells(executed, requested, &now)
 	if r.milliseconds.observeWrite(executed, operations, now) {
 		executed.releaseUptime = r.getMillisecondEnd(now.CellTimestamp)
 	}

@@ -20,6 +20,8 @@ type resolution struct {
 	time       regionclock.WriteTime
 	operations []row.Operation
 	result     dedup.Result
+	// requested is the list of the mutation from which operations derive.
+	requested []row.Operation
 	// readExpiryTime is the lowest getFirstExpiryTime of the mutation's reads.
 	readExpiryTime int64
 }
@@ -82,7 +84,11 @@ func (e *Engine) resolveMutation(input resolverInput, key []byte, mutation *row.
 	case outcome.Rejection != nil:
 		return &resolution{time: now, result: dedup.EncodeRejection(outcome.Rejection), readExpiryTime: readExpiryTime}, nil
 	default:
-		return &resolution{time: now, operations: outcome.Operations, result: dedup.EncodeResult(&outcome.Result), readExpiryTime: readExpiryTime}, nil
+		requested := mutation.Operations
+		if mutation.Condition.Kind != row.ConditionNone && !outcome.Result.Matched {
+			requested = mutation.ElseOperations
+		}
+		return &resolution{time: now, operations: outcome.Operations, requested: requested, result: dedup.EncodeResult(&outcome.Result), readExpiryTime: readExpiryTime}, nil
 	}
 }
 
