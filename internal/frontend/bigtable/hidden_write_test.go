@@ -87,6 +87,7 @@ func TestOriginOfTimestampsSurvivesChangesOfTheRegion(t *testing.T) {
 					}
 					require.NoError(t, f.mutateRow(t.Context(), "k1", higher))
 					require.NoError(t, changeRegion(f))
+					f.readValues(t, "") // An attempt at a failed owner would make the outcome unknown.
 					if err := f.mutateRow(t.Context(), "k1", lower); hasServerTimestamp {
 						requireStatus(t, codes.InvalidArgument, hiddenText, err)
 					} else {

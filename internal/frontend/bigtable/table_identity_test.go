@@ -76,6 +76,16 @@ func TestRefusedResendOfATokenGetsUnknown(t *testing.T) {
 	}
 }
 
+func TestResendOfATokenAfterARevokedRightGetsUnknown(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		meter, write := f.startSecureGateway().dialAs("clients/meter"), putText+formatToken()
+		require.NoError(t, f.native.Grant(t.Context(), "meter", client.RightWrite))
+		require.NoError(t, meter.mutateRow(t.Context(), "k1", write))
+		require.NoError(t, f.native.Grant(t.Context(), "meter", client.RightRead))
+		requireStatus(t, codes.Unknown, "lacks the write right", meter.mutateRow(t.Context(), "k1", write))
+	})
+}
+
 func TestPausedReadContinuesInNoLaterTableWithTheSameName(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		writeRows := func(value string) {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -201,13 +202,24 @@ func TestGatewayWithTLSKeepsCallersRights(t *testing.T) {
 		Mutations: []*bigtablepb.Mutation{{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: &bigtablepb.Mutation_SetCell{FamilyName: family}}}},
 	}
 	for _, step := range []struct {
-		right        client.Right
-		expectedCode codes.Code
-	}{{client.RightNone, codes.PermissionDenied}, {client.RightWrite, codes.OK}, {client.RightRead, codes.PermissionDenied}} {
+		right                           client.Right
+		expectedCode, expectedTokenCode codes.Code
+	}{{client.RightNone, codes.PermissionDenied, codes.Unknown}, {client.RightWrite, codes.OK, codes.OK}, {client.RightRead, codes.PermissionDenied, codes.Unknown}} {
 		require.NoError(t, f.table.Grant(ctx, "meter", step.right))
 		request.Idempotency = &bigtablepb.Idempotency{Token: []byte("token of " + step.right), StartTime: timestamppb.Now()}
-		_, err = bigtablepb.NewBigtableClient(connection).MutateRow(ctx, request)
+		_, err = bigtablepb.NewBigtableClient(connection).CheckAndMutateRow(ctx, &bigtablepb.CheckAndMutateRowRequest{
+			TableName: request.TableName, RowKey: []byte("conditional of " + step.right), FalseMutations: request.Mutations,
+		})
 		require.Equal(t, step.expectedCode, status.Code(err), "right %s: %v", step.right, err)
+
+		// An earlier attempt with the token may have applied before the caller lost its right.
+		request.RowKey = []byte("key of " + step.right)
+		_, err = bigtablepb.NewBigtableClient(connection).MutateRow(ctx, request)
+		require.Equal(t, step.expectedTokenCode, status.Code(err), "right %s: %v", step.right, err)
+		require.True(t, err == nil || strings.Contains(err.Error(), `client "meter" lacks`), "right %s: %v", step.right, err)
+		stored, getErr := f.table.Get(ctx, request.RowKey, nil)
+		require.NoError(t, getErr)
+		require.Equal(t, err == nil, stored.Exists())
 	}
 
 	unauthorized := rpc.NewClient(rpc.DelegatedNetwork{Network: meter.NewClientNetwork(transport.TCP{}), ClientName: "other"}, f.GetSeeds()[0])
