@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
@@ -103,17 +104,24 @@ func (s *Server) authorizeTarget(identity transport.Identity, target *clientrpc.
 	if err := checkCertificate(identity); err != nil {
 		return err
 	}
-	current := s.current.Load()
-	hasLease := current.lease.IsValid()
-	snapshot := s.catalog.GetSnapshot()
+	snapshot, isLeased := s.getLeasedCatalog()
 	table := snapshot.GetTable(target.TableID)
 	switch isAbsent := table == nil && target.TableID != clientrpc.SystemTableID; {
 	case isAbsent && snapshot.GetVersion() < max(1, target.RouteVersion):
 		return errCatalogBehind
 	case isAbsent:
 		return snapshot.NewRedirectError(*target, false)
-	case !hasLease || snapshot.GetServer(s.serverID).GetIncarnation() != current.id:
+	case !isLeased:
 		return errLeaseLapsed
 	}
 	return access.Authorize(identity, right, table)
+}
+
+// getLeasedCatalog returns the replica's snapshot. If isLeased, it has every grant, drop and schema that has
+// completed: each waits for the incarnations with a lease, and the snapshot is not from before this one.
+func (s *Server) getLeasedCatalog() (snapshot *catalog.Snapshot, isLeased bool) {
+	current := s.current.Load()
+	hasLease := current.lease.IsValid()
+	snapshot = s.catalog.GetSnapshot()
+	return snapshot, hasLease && snapshot.GetServer(s.serverID).GetIncarnation() == current.id
 }

@@ -55,12 +55,12 @@ func (s *Server) enableSpilling() {
 // serveClients registers every method of the client port.
 func (s *Server) serveClients() {
 	s.catalogService = catalog.NewService(catalog.ServiceConfig{
-		Replica:     s.catalog,
-		ClusterID:   s.clusterID,
-		IsFollowing: s.isFollowingCatalog,
-		HasLease:    func() bool { return s.current.Load().lease.IsValid() },
-		Synchronize: s.synchronizeCatalog,
-		Authorize:   access.Authorize,
+		Replica:           s.catalog,
+		ClusterID:         s.clusterID,
+		IsFollowing:       s.isFollowingCatalog,
+		GetLeasedSnapshot: s.getLeasedCatalog,
+		Synchronize:       s.synchronizeCatalog,
+		Authorize:         access.Authorize,
 	})
 	port := s.clientServer
 	handleRead := func(method rpc.Method, read readMethod) {

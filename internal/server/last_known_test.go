@@ -1,12 +1,17 @@
 package server_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -31,5 +36,33 @@ func TestSilentCoordinatorStallsNoReadOfKeyTimes(t *testing.T) {
 			f.Fabric.Heal()
 			time.Sleep(15 * time.Second)
 		}
+	})
+}
+
+func TestNewIncarnationDescribesNoTableFromItsFormerCatalog(t *testing.T) {
+	const name, marker = "server-4", "column_of_the_new_schema"
+	var isFailing atomic.Bool
+	configure := func(config *server.Config) {
+		if config.Record.Name == name {
+			config.PeerNetwork = markerNetwork{config.PeerNetwork, []byte(marker), &isFailing}
+		}
+	}
+	runCluster(t, memcluster.Options{ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+		f.Fabric.Isolate(name)
+		isFailing.Store(true) // The catalog's deltas fail, while the registration and the heartbeats pass.
+		f.setSchema(client.TableSchema{Key: "{" + marker + "}", Columns: marker + " text"})
+		f.Fabric.Heal()
+		connection, describedCount := f.connectToServer(name), 0
+		for index := range 200 {
+			isFailing.Store(index < 100)
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			if response, err := clientrpc.ListTables.Call(ctx, connection, &pb.ListTablesRequest{LastKnownTable: tableName}); err == nil {
+				require.Contains(t, response.String(), marker)
+				describedCount++
+			}
+			<-ctx.Done()
+			cancel()
+		}
+		require.Positive(t, describedCount)
 	})
 }

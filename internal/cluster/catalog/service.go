@@ -30,8 +30,8 @@ type ServiceConfig struct {
 	// IsFollowing reports whether the server is in contact with the coordinators,
 	// so that the replica receives their changes. Nil means always.
 	IsFollowing func() bool
-	// HasLease reports whether the server holds a lease. Nil means never.
-	HasLease func() bool
+	// GetLeasedSnapshot returns the replica's snapshot, and whether it is of an incarnation that holds a lease. Nil means never.
+	GetLeasedSnapshot func() (*Snapshot, bool)
 	// Synchronize returns once the replica has every change committed before the
 	// call. It precedes only the answers that a stale replica would get wrong: a
 	// missing table, a missing right and the list of tables. It is optional.
@@ -59,8 +59,8 @@ func NewService(config ServiceConfig) *Service {
 	if config.IsFollowing == nil {
 		config.IsFollowing = func() bool { return true }
 	}
-	if config.HasLease == nil {
-		config.HasLease = func() bool { return false }
+	if config.GetLeasedSnapshot == nil {
+		config.GetLeasedSnapshot = func() (*Snapshot, bool) { return config.Replica.GetSnapshot(), false }
 	}
 	if config.Authorize == nil {
 		config.Authorize = func(transport.Identity, pb.Right, *pb.Table) error { return nil }
@@ -147,8 +147,8 @@ func (s *Service) listTables(ctx context.Context, request *pb.ListTablesRequest)
 // suffices if the coordinators are late, because a grant, a drop and a new schema wait for every server with a lease.
 func (s *Service) selectListedSnapshot(ctx context.Context, lastKnownTable string) (*Snapshot, error) {
 	findLastKnown := func() *Snapshot {
-		hasLease, snapshot := s.config.HasLease(), s.config.Replica.GetSnapshot()
-		if table := snapshot.GetTableByName(lastKnownTable); hasLease && isReady(table) && s.checkReadRight(ctx, table) == nil {
+		snapshot, isLeased := s.config.GetLeasedSnapshot()
+		if table := snapshot.GetTableByName(lastKnownTable); isLeased && isReady(table) && s.checkReadRight(ctx, table) == nil {
 			return snapshot
 		}
 		return nil
