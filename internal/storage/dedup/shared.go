@@ -9,6 +9,10 @@ import (
 type sharedSet struct {
 	idSet
 	tableCount atomic.Int64
+	// pool is nil unless the set is listed there, under digest. It is complete when isLoaded is closed.
+	pool     *SetPool
+	digest   setDigest
+	isLoaded chan struct{}
 }
 
 // Clone returns an independent table with the same ids, in time proportional to the number of buckets.
@@ -41,6 +45,30 @@ func (t *Table) Reset() {
 
 func (b *timeBucket) releaseSharedSets() {
 	for _, set := range b.shared {
-		set.tableCount.Add(-1)
+		if set.tableCount.Add(-1) == 0 && set.pool != nil {
+			set.pool.removeUnusedSet(set)
+		}
 	}
+}
+
+// sharesEntry reports whether a lookup would find each id of entry, with its result, in a shared set. A standby
+// reads them again from each file that its owner compacts.
+func (b *timeBucket) sharesEntry(entry Entry) bool {
+	for members := entry.members; members != 0; members &= members - 1 {
+		member := Entry{group: entry.group, members: members & -members}
+		if _, isOwn := b.getResult(member); isOwn {
+			return false
+		}
+		if result, isFound := b.getSharedResult(member); !isFound || !slices.Equal(result, entry.result) {
+			return false
+		}
+	}
+	return true
+}
+
+func (b *timeBucket) getSharedResult(entry Entry) (result Result, isFound bool) {
+	for next := len(b.shared) - 1; next >= 0 && !isFound; next-- {
+		result, isFound = b.shared[next].getResult(entry)
+	}
+	return result, isFound
 }

@@ -83,11 +83,10 @@ func (t *Table) getResult(id row.RequestID) (result Result, isFound bool) {
 		return nil, false
 	}
 	bucket := t.buckets[index]
-	result, isFound = bucket.getResult(entry)
-	for next := len(bucket.shared) - 1; next >= 0 && !isFound; next-- {
-		result, isFound = bucket.shared[next].getResult(entry)
+	if result, isFound = bucket.getResult(entry); isFound {
+		return result, true
 	}
-	return result, isFound
+	return bucket.getSharedResult(entry)
 }
 
 // bindToRow returns the form of id that identifies a write of only the row with key. It
@@ -101,6 +100,13 @@ func bindToRow(id row.RequestID, key []byte) row.RequestID {
 
 // AddEntry copies the ids and the result of entry into the table.
 func (t *Table) AddEntry(entry Entry) {
+	if bucket := t.prepareBucket(entry); len(bucket.shared) == 0 || !bucket.sharesEntry(entry) {
+		bucket.addEntry(entry)
+	}
+}
+
+// prepareBucket returns the bucket of entry, and records all of entry but its ids.
+func (t *Table) prepareBucket(entry Entry) *timeBucket {
 	index, exists := t.findBucket(entry.group)
 	if !exists {
 		t.buckets = slices.Insert(t.buckets, index, &timeBucket{number: entry.group.issueTime >> bucketTimeBits})
@@ -110,7 +116,7 @@ func (t *Table) AddEntry(entry Entry) {
 	t.HasIDsBelowFloor = t.HasIDsBelowFloor || entry.group.issueTime < t.Floor
 	_, markedTimestamp := entry.result.cutWaitMark()
 	bucket.waitMark = max(bucket.waitMark, markedTimestamp)
-	bucket.addEntry(entry)
+	return bucket
 }
 
 // AppendHotSpans appends the memory that the lookup of a new id needs.

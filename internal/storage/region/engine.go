@@ -82,6 +82,7 @@ type Engine struct {
 
 	readScratches, writeScratches sync.Pool
 	results                       dedup.ResultStore
+	requestSets                   dedup.SetPool
 	clientCells                   clientCellCache
 
 	// These bound the calls of SetSchema that compact, and those that flush and commit.

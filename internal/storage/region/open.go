@@ -82,7 +82,7 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 	if parent != nil {
 		err = r.inheritRequests(parent)
 	} else {
-		err = r.loadRequests(r.sources.Load().files)
+		err = r.loadRequests(r.sources.Load().files, &e.requestSets)
 	}
 	if err != nil {
 		r.Close()
@@ -102,11 +102,10 @@ func (r *Region) inheritRequests(parent *Region) error {
 }
 
 // loadRequests and finishOpening run before the region is shared, so they need no mutex.
-func (r *Region) loadRequests(files []*file) error {
-	horizon := dedup.GetHorizon(r.manifest)
-	clusterTime, _ := r.engine.config.Clock.ReadTime()
+// pool is nil if the region has most of the ids already.
+func (r *Region) loadRequests(files []*file, pool *dedup.SetPool) error {
 	for _, listed := range files {
-		err := listed.readRequestIDs(horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, r.requestIDs.AddEntry))
+		err := r.loadFileRequests(listed, pool)
 		if errors.Is(err, storedfile.ErrNoIntactCopy) {
 			// No copy has the ids, so their retries are refused. The region's other blocks stay readable.
 			r.engine.config.Logger.Warn("the request ids of a file are lost", "region", r.id, "error", err)
@@ -116,6 +115,31 @@ func (r *Region) loadRequests(files []*file) error {
 		}
 	}
 	return nil
+}
+
+func (r *Region) loadFileRequests(listed *file, pool *dedup.SetPool) error {
+	horizon := dedup.GetHorizon(r.manifest)
+	if !listed.hasRequestIDs(horizon.GetStorageFloor()) {
+		return nil
+	}
+	// All parts of a split may open at once, each with all ids of their parent.
+	memory := jobMemory{engine: r.engine}
+	defer memory.releaseCells()
+	blockBytes, err := listed.reader.GetSideBlockBytes()
+	if err == nil {
+		err = memory.reserveCells(r.lifetime, blockBytes)
+	}
+	if err != nil {
+		return err
+	}
+	data, err := listed.reader.ReadSideBlock()
+	if err != nil {
+		return err
+	}
+	clusterTime, _ := r.engine.config.Clock.ReadTime()
+	return r.requestIDs.LoadEntries(pool, func(visit func(dedup.Entry)) error {
+		return dedup.DecodeBlock(data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, visit))
+	})
 }
 
 // finishOpening replays the inherited logs, and adds the region to the engine.

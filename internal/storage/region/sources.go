@@ -76,9 +76,11 @@ func (f *file) canServe(reference *pb.FileReference) bool {
 		bytes.Equal(f.reference.StartKey, reference.StartKey) && bytes.Equal(f.reference.EndKey, reference.EndKey)
 }
 
+func (f *file) hasRequestIDs(floor int64) bool { return f.reference.NewestRequestTime >= max(floor, 1) }
+
 // readRequestIDs calls visit for the file's request ids at or above floor.
 func (f *file) readRequestIDs(floor int64, visit func(dedup.Entry)) error {
-	if f.reference.NewestRequestTime < max(floor, 1) {
+	if !f.hasRequestIDs(floor) {
 		return nil
 	}
 	data, err := f.reader.ReadSideBlock()

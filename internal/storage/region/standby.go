@@ -93,7 +93,7 @@ func (s *standby) adoptManifest(manifest *pb.Manifest) error {
 	r.requestIDs.AddHorizon(dedup.GetHorizon(manifest))
 	return r.loadRequests(slices.DeleteFunc(slices.Clone(r.sources.Load().files), func(listed *file) bool {
 		return slices.Contains(previous.files, listed)
-	}))
+	}), nil)
 }
 
 // catchUp brings the standby to the state that Open gives for the same arguments.

@@ -46,6 +46,15 @@ func (r *Reader) ReadSideBlock() ([]byte, error) {
 	return r.loadBlock(file.sideBlock, merge.AccessBulk, true, nil)
 }
 
+// GetSideBlockBytes returns the stored size of the side block.
+func (r *Reader) GetSideBlockBytes() (int, error) {
+	file, err := r.getMetadata(true)
+	if err != nil {
+		return 0, err
+	}
+	return int(file.sideBlock.length), nil
+}
+
 // EstimateSize returns the stored bytes of the blocks that may hold rows of keys
 // within the bounds, and their share of the Bloom filter, which can be larger than they are.
 func (r *Reader) EstimateSize(keys row.Range) (uint64, error) {
