@@ -53,6 +53,8 @@ type Memtable struct {
 	rows            tree
 	index           hashIndex
 	rangeTombstones atomic.Pointer[rangeTombstones]
+	// lastRangeList is the list that a scan has built last, for the next ones.
+	lastRangeList atomic.Pointer[rangeList]
 	// maxTimestamp and math.MaxInt64-minTimestampComplement bound the timestamps of all cells.
 	maxTimestamp, minTimestampComplement atomic.Int64
 
@@ -128,7 +130,7 @@ func (m *Memtable) includeTimestamps(delta *row.Delta) {
 // DeleteRange records the deletion of keys, which is not empty, at timestamp.
 func (m *Memtable) DeleteRange(keys row.Range, timestamp int64) {
 	tombstones := m.rangeTombstones.Load().addRange(keys.Clone(), timestamp)
-	m.rangeTombstoneBytes += int64(len(keys.Start) + len(keys.End) + len(tombstones.ranges)*rangeTombstoneBytes)
+	m.rangeTombstoneBytes += int64(len(keys.Start) + len(keys.End) + tombstones.estimateAddedBytes())
 	m.rangeTombstones.Store(tombstones)
 }
 

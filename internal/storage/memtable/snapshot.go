@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -44,10 +45,30 @@ func (s *Snapshot) MayContain(request *merge.Request) (bool, error) {
 }
 
 // GetScanProperties implements merge.Source.
-func (s *Snapshot) GetScanProperties(_ *merge.Request, properties *merge.ScanProperties) error {
-	properties.RangeTombstones, properties.HasNoRows = s.rangeTombstones.getRanges(), s.table.rows.root.Load() == nil
+func (s *Snapshot) GetScanProperties(request *merge.Request, properties *merge.ScanProperties) error {
+	ranges, err := s.listDeletedRanges(request)
+	if err != nil {
+		return err
+	}
+	properties.RangeTombstones, properties.HasNoRows = ranges, s.table.rows.root.Load() == nil
 	properties.Timestamps = merge.TimestampBounds{Min: math.MaxInt64 - s.table.minTimestampComplement.Load(), Max: s.table.maxTimestamp.Load()}
 	return nil
+}
+
+func (s *Snapshot) listDeletedRanges(request *merge.Request) ([]row.Range, error) {
+	state := s.rangeTombstones
+	if state == nil {
+		return nil, nil
+	}
+	list := s.table.lastRangeList.Load()
+	if list == nil || list.state != state {
+		if err := request.Memory.Charge(state.deletionCount * rangeBytes); err != nil {
+			return nil, err
+		}
+		list = &rangeList{state, slices.Clip(state.root.appendRanges(make([]row.Range, 0, state.deletionCount)))}
+		s.table.lastRangeList.Store(list)
+	}
+	return list.ranges, nil
 }
 
 // NewIterator implements merge.Source.
