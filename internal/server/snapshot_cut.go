@@ -182,8 +182,19 @@ func (c *tableCut) storeBatch(ctx context.Context, start, end int) error {
 	if err := flushes.Wait(); err != nil {
 		return err
 	}
+	return c.storePartRange(ctx, start, end)
+}
+
+// storePartRange halves a range whose manifests exceed one transaction.
+func (c *tableCut) storePartRange(ctx context.Context, start, end int) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := c.storeParts(ctx, c.request.Regions[start:end], c.request.FirstPartId+uint64(start))
+		if middle := (start + end) / 2; errors.Is(err, metastore.ErrInvalid) && middle > start {
+			if err := c.storePartRange(ctx, start, middle); err != nil {
+				return err
+			}
+			return c.storePartRange(ctx, middle, end)
+		}
 		if !errors.Is(err, metastore.ErrConflict) || attemptCount == maxPartAttemptCount {
 			return err
 		}

@@ -29,6 +29,7 @@ type (
 // Errors of the metastore. Only the first two come from a KV.
 var (
 	ErrInvalid       = errors.New("invalid metastore request")
+	ErrLargeReply    = errors.New("the entries of a read exceed the size of a reply")
 	ErrCompacted     = errors.New("revision is compacted")
 	ErrNotFound      = errors.New("not found")
 	ErrAlreadyExists = errors.New("already exists")
@@ -81,10 +82,26 @@ func RequirePresent(key string) *Condition {
 }
 
 // CommitTxn sends txn until one attempt has a definite result. It fails only if
-// ctx ends or txn is invalid. A result that is not committed may follow an
+// ctx ends, txn is invalid, or a txn without writes has an ErrLargeReply. A result that is not committed may follow an
 // attempt that did commit; callers tell the two apart through txn.Reads.
 func CommitTxn(ctx context.Context, kv KV, txn *Txn) (*TxnResult, error) {
 	return retryCall(ctx, func() (*TxnResult, error) { return kv.Txn(ctx, txn) })
+}
+
+// readInBatches calls read for consecutive batches of at most batchSize ids. It halves the size after each ErrLargeReply.
+func readInBatches(ids []uint64, batchSize int, read func(batch []uint64) error) error {
+	for len(ids) > 0 {
+		batchSize = min(batchSize, len(ids))
+		switch err := read(ids[:batchSize]); {
+		case errors.Is(err, ErrLargeReply) && batchSize > 1:
+			batchSize /= 2
+		case err != nil:
+			return err
+		default:
+			ids = ids[batchSize:]
+		}
+	}
+	return nil
 }
 
 // GetEntry reads key, retrying until ctx ends. An absent key has revision zero.
@@ -124,7 +141,7 @@ func retryCall[Result any](ctx context.Context, call func() (*Result, error)) (*
 	backoff := clock.Backoff{Min: 5 * time.Millisecond, Max: time.Second, Factor: 1.25}
 	for {
 		result, err := call()
-		if err == nil || errors.Is(err, ErrInvalid) || errors.Is(err, ErrCompacted) {
+		if err == nil || errors.Is(err, ErrInvalid) || errors.Is(err, ErrCompacted) || errors.Is(err, ErrLargeReply) {
 			return result, err
 		}
 		if !backoff.Sleep(ctx) {

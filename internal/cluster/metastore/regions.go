@@ -29,18 +29,21 @@ type Region struct {
 // if likelyOwners has their incarnations.
 func (s *Store) GetRegions(ctx context.Context, regionIDs []uint64, likelyOwners ...uint64) ([]Region, error) {
 	regions := make([]Region, 0, len(regionIDs))
-	for batch := range slices.Chunk(regionIDs, MaxTxnOperationCount/8) {
+	err := readInBatches(regionIDs, MaxTxnOperationCount/8, func(batch []uint64) error {
 		for owners := slices.Clip(likelyOwners); ; {
 			read, unreadOwners, err := s.readRegions(ctx, batch, owners)
 			if err != nil {
-				return nil, fmt.Errorf("read %d regions: %w", len(batch), err)
+				return fmt.Errorf("read %d regions: %w", len(batch), err)
 			}
 			if len(unreadOwners) == 0 {
 				regions = append(regions, read...)
-				break
+				return nil
 			}
 			owners = append(owners, unreadOwners...)
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	return regions, nil
 }

@@ -68,10 +68,15 @@ func (r *Remote) Txn(ctx context.Context, txn *Txn) (*TxnResult, error) {
 	if err := ValidateTxn(txn); err != nil {
 		return nil, err
 	}
-	if len(txn.Puts)+len(txn.Deletes) == 0 && !txn.Background {
-		return decodeWireError(noderpc.CallHedged(ctx, r.Coordinators, txnProcedure, txn))
+	isRead, call := len(txn.Puts)+len(txn.Deletes) == 0, noderpc.CallPreferred[*Txn, *TxnResult]
+	if isRead && !txn.Background {
+		call = noderpc.CallHedged[*Txn, *TxnResult]
 	}
-	return decodeWireError(noderpc.CallPreferred(ctx, r.Coordinators, txnProcedure, txn))
+	result, err := call(ctx, r.Coordinators, txnProcedure, txn)
+	if isRead && rpc.IsOversizedPayload(err) {
+		return nil, fmt.Errorf("%s: %w", err.Error(), ErrLargeReply)
+	}
+	return decodeWireError(result, err)
 }
 
 // ListPage implements KV.

@@ -178,10 +178,10 @@ func (s *Store) commitParts(ctx context.Context, snapshot Snapshot, txn *Txn) er
 
 // GetParts returns those of the parts with partIDs that exist.
 func (s *Store) GetParts(ctx context.Context, partIDs []uint64) (parts []SnapshotPart, err error) {
-	for batch := range slices.Chunk(partIDs, partBatchSize) {
+	err = readInBatches(partIDs, partBatchSize, func(batch []uint64) error {
 		result, err := CommitTxn(ctx, s.kv, &Txn{Reads: formatPartKeys(batch)})
 		if err != nil {
-			return nil, fmt.Errorf("read %d snapshot parts: %w", len(batch), err)
+			return fmt.Errorf("read %d snapshot parts: %w", len(batch), err)
 		}
 		for _, entry := range result.Entries {
 			if entry.Revision == 0 {
@@ -189,10 +189,14 @@ func (s *Store) GetParts(ctx context.Context, partIDs []uint64) (parts []Snapsho
 			}
 			part, err := decodePart(entry)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			parts = append(parts, part)
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return parts, nil
 }

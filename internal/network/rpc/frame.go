@@ -1,6 +1,10 @@
 package rpc
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+)
 
 // MaxPayloadBytes limits the payload of a request or a reply.
 const MaxPayloadBytes = 64 << 20
@@ -34,9 +38,18 @@ func appendFrame(buffer []byte, h header, payload []byte) []byte {
 	return append(buffer, payload...)
 }
 
+// oversizedPayloadPrefix is all that tells this error from others, in the replies of every release.
+const oversizedPayloadPrefix = "frame payload has "
+
+// IsOversizedPayload reports whether err says that a request or its reply exceeded MaxPayloadBytes.
+func IsOversizedPayload(err error) bool {
+	reply, isReply := errors.AsType[*Error](err)
+	return isReply && reply.Code == CodeInvalid && strings.Contains(reply.Message, oversizedPayloadPrefix)
+}
+
 func checkPayloadSize(payloadBytes int) error {
 	if payloadBytes > MaxPayloadBytes {
-		return Errorf(CodeInvalid, "frame payload has %d bytes, limit is %d", payloadBytes, MaxPayloadBytes)
+		return Errorf(CodeInvalid, oversizedPayloadPrefix+"%d bytes, limit is %d", payloadBytes, MaxPayloadBytes)
 	}
 	return nil
 }
