@@ -250,6 +250,9 @@ func (n *incarnation) replaceRegions(
 	if err == nil {
 		replacement.New, err = deriveNewRegions(manifests)
 	}
+	if err == nil {
+		err = checkManifestSizes(replacement.New)
+	}
 	if err != nil {
 		n.resumeRegions(regions)
 		return translateError(err)
@@ -272,6 +275,17 @@ func (n *incarnation) replaceRegions(
 		}
 	}
 	return err
+}
+
+// checkManifestSizes refuses a merge, and a split, whose longer bounds are repeated for each file.
+func checkManifestSizes(created []metastore.Region) error {
+	for _, next := range created {
+		if sizeBytes := proto.Size(next.Manifest); sizeBytes > region.MaxManifestBytes && next.Route.Cause != pb.RouteCause_ROUTE_CAUSE_MOVE {
+			return fmt.Errorf("the file list of the new region would have %d bytes, limit %d; run `regiondb region compact` first: %w",
+				sizeBytes, region.MaxManifestBytes, region.ErrInvalid)
+		}
+	}
+	return nil
 }
 
 func quiesceRegions(ctx context.Context, regions []*ownedRegion) ([]*pb.Manifest, error) {

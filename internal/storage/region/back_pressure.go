@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,10 @@ import (
 // rises from none to all; for the tables that write little, from there to writeBufferPercent.
 const flushPercent, refusalPercent, memtablePercent = 20, 30, 40
 
+// MaxManifestBytes is the size of its manifest from which a region refuses writes. That is half of
+// a transaction of the metastore, which the flushes and the takeovers that may follow must fit.
+const MaxManifestBytes = 8 << 20
+
 // writeLoad is a region's part in filling the memtables and the disk. It refuses the region's writes
 // when they are nearly full.
 type writeLoad struct {
@@ -27,6 +32,8 @@ type writeLoad struct {
 	isLight atomic.Bool
 	// exceedsFreeSpace is set if the disk could not hold a rewrite of the region's files.
 	exceedsFreeSpace atomic.Bool
+	// manifestBytes is the encoded size of the last planned manifest.
+	manifestBytes atomic.Int64
 }
 
 // SetSpaceError makes all writes but deletions fail with err, and purges urgent. Nil ends that.
@@ -70,10 +77,17 @@ func (e *Engine) compareWithFreeSpace(regions []*Region) {
 
 // checkGrowth returns an error if the region may not store more.
 func (l *writeLoad) checkGrowth() error {
-	if err := l.engine.checkSpace(); err != nil || !l.exceedsFreeSpace.Load() {
+	if err := cmp.Or(l.checkManifestSize(), l.engine.checkSpace()); err != nil || !l.exceedsFreeSpace.Load() {
 		return err
 	}
 	return fmt.Errorf("region %d is larger than the free space of its disk, and is waiting for a split: %w", l.regionID, ErrOverloaded)
+}
+
+func (l *writeLoad) checkManifestSize() error {
+	if sizeBytes := l.manifestBytes.Load(); sizeBytes > MaxManifestBytes {
+		return fmt.Errorf("the file list of region %d has %d bytes, limit %d, and is waiting for a compaction: %w", l.regionID, sizeBytes, MaxManifestBytes, ErrOverloaded)
+	}
+	return nil
 }
 
 // admitWrite refuses a write for lack of memory, or of disk space. A deletion needs space only in the log.
@@ -81,6 +95,9 @@ func (l *writeLoad) checkGrowth() error {
 func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation) error {
 	if err := l.engine.logSpaceError.Load(); err != nil {
 		return *err
+	}
+	if err := l.checkManifestSize(); err != nil {
+		return err
 	}
 	if err := l.checkGrowth(); err != nil && mutation != nil &&
 		(slices.ContainsFunc(mutation.Operations, addsCell) || slices.ContainsFunc(mutation.ElseOperations, addsCell)) {

@@ -98,6 +98,12 @@ func (c *compactor) awaitsReplica(manifest *pb.Manifest) bool {
 		c.region.engine.checkSpace() == nil && manifest.SchemaChange == nil && compaction.SelectMarkedFiles(manifest).IsEmpty()
 }
 
+// ignoresPause reports whether the region is compacted although compaction is paused. Its tombstones would otherwise
+// exceed the memory of a read, or its manifest MaxManifestBytes.
+func (r *Region) ignoresPause(manifest *pb.Manifest) bool {
+	return !compaction.SelectMarkedFiles(manifest).IsEmpty() || r.writeLoad.manifestBytes.Load() > MaxManifestBytes/2
+}
+
 func (c *compactor) runPlan(needsFlush bool) error {
 	if needsFlush {
 		if err := c.region.Flush(c.region.engine.lifetime); err != nil {

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -191,6 +193,7 @@ func (s *scheduler) planRegion(r *Region) {
 	if set == nil {
 		return
 	}
+	r.writeLoad.manifestBytes.Store(int64(proto.Size(set.manifest)))
 	r.schedule.storedBytes = 0
 	for _, reference := range set.manifest.Files {
 		r.schedule.storedBytes += int64(reference.File.SizeBytes)
@@ -280,7 +283,7 @@ func (s *scheduler) updateImpairment(regions []*Region) {
 }
 
 func (s *scheduler) startCompactions() {
-	if s.engine.isCompactionPaused.Load() || s.queues[compactionJob].Len() == 0 {
+	if s.queues[compactionJob].Len() == 0 {
 		return
 	}
 	slotCount := s.engine.getSlotCount(coresPerCompaction, 1)
@@ -291,6 +294,9 @@ func (s *scheduler) startCompactions() {
 		r, set := s.popRegion(compactionJob, slotCount)
 		if r == nil {
 			return
+		}
+		if s.engine.isCompactionPaused.Load() && !r.ignoresPause(set.manifest) {
+			continue
 		}
 		if plan := r.compactor.updatePlan(set.manifest); plan.Priority > 0 && len(r.compactor.lock) == 0 && !r.compactor.awaitsReplica(set.manifest) {
 			s.startJob(r, compactionJob, func() error { return r.compactor.runPlan(plan.NeedsFlush) })

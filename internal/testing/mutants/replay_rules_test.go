@@ -29,6 +29,31 @@ var replayMutants = []mutant{
 		"storage/region", "UndecidedRegionsDoNotBlock",
 	},
 	{
+		"opening: regions share equal request ids",
+		"storage/region/open.go", "r.sources.Load().files, &e.requestSets)", "r.sources.Load().files, nil)",
+		"storage/region", "PartsOfASplitShare",
+	},
+	{
+		"opening: ids with other results are not shared",
+		"storage/dedup/set_pool.go", "fields[3] = maphash.Bytes(seed, entry.result)", "fields[3] = 1",
+		"storage/dedup", "TablesShareTheBuckets",
+	},
+	{
+		"opening: a read of manifests beyond one reply is divided",
+		"cluster/metastore/remote.go", "isRead && rpc.IsOversizedPayload(err)", "false",
+		"cluster/metastore", "BeyondOneReply",
+	},
+	{
+		"opening: a manifest stays within a transaction",
+		"storage/region/back_pressure.go", "sizeBytes > MaxManifestBytes {", "sizeBytes > MaxManifestBytes && false {",
+		"storage/region", "LargeManifestIsCompacted",
+	},
+	{
+		"opening: a pause leaves out no compaction that a limit needs",
+		"storage/region/scheduler.go", " && !r.ignoresPause(set.manifest)", "",
+		"storage/region", "PauseDoesNotKeep",
+	},
+	{
 		"replay: writes are refused at the size that a restart can replay",
 		"storage/region/engine.go", "e.memory.maxMemtableBytes = config.MaxMemtableBytes", "",
 		"storage/region", "UnflushedWritesKeep",
