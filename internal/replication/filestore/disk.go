@@ -49,6 +49,8 @@ type disk struct {
 
 	readCount, readBytes, writtenBytes atomic.Uint64
 	reads                              readTracker
+	// abandonedReadCount counts the reads that have outlasted localReadTimeout, and are still running.
+	abandonedReadCount atomic.Int32
 
 	mutex       sync.Mutex
 	writeError  error // the last failure; only a successful probe clears it
@@ -89,8 +91,12 @@ func (d *disk) listNames() ([]string, error) {
 
 // readCopy fills buffer from the copy of id.
 func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
+	return d.readInParts(id, buffer, offset, (*disk).readPart)
+}
+
+func (d *disk) readInParts(id fileID, buffer []byte, offset int64, readPart func(*disk, fileID, []byte, int64) error) error {
 	for part := range slices.Chunk(buffer, bulkReadBytes) {
-		if err := d.readPart(id, part, offset); err != nil {
+		if err := readPart(d, id, part, offset); err != nil {
 			return err
 		}
 		offset += int64(len(part))
@@ -106,6 +112,11 @@ func (d *disk) readPart(id fileID, buffer []byte, offset int64) error {
 	}
 	d.readSlots <- struct{}{}
 	defer func() { <-d.readSlots }()
+	return d.readHandle(id, buffer, offset)
+}
+
+// readHandle needs the slots of the read.
+func (d *disk) readHandle(id fileID, buffer []byte, offset int64) error {
 	defer d.reads.beginRead().Add(-1)
 	h, err := d.handles.acquireHandle(id)
 	if err != nil {
@@ -122,6 +133,14 @@ func (d *disk) readPart(id fileID, buffer []byte, offset int64) error {
 
 // readResident is readCopy for an open copy whose bytes are in the page cache.
 func (d *disk) readResident(id fileID, buffer []byte, offset int64) bool {
+	isResident := d.readResidentPart(id, buffer, offset)
+	if isResident {
+		d.readCount.Add(1)
+	}
+	return isResident
+}
+
+func (d *disk) readResidentPart(id fileID, buffer []byte, offset int64) bool {
 	h, _ := d.handles.acquireOpenHandle(id)
 	if h == nil {
 		return false
@@ -131,7 +150,6 @@ func (d *disk) readResident(id fileID, buffer []byte, offset int64) bool {
 	if !ok || !file.ReadResident(buffer, offset) {
 		return false
 	}
-	d.readCount.Add(1)
 	d.readBytes.Add(uint64(len(buffer)))
 	return true
 }

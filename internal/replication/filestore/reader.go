@@ -64,8 +64,16 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	if offset < 0 || uint64(offset)+uint64(len(buffer)) > r.file.SizeBytes {
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v: offset=%d and length=%d exceed size=%d", id, offset, len(buffer), r.file.SizeBytes)
 	}
+	if s.disk.abandonedReadCount.Load() > 0 { // The local read would probably hang too.
+		if _, remoteIDs := r.listSources(); len(remoteIDs) > 0 {
+			if _, err := s.readHedged(s.ctx, remoteIDs, id, buffer, uint64(offset)); err == nil && verify(buffer) == nil {
+				s.remoteReadCount.Add(1)
+				return nil
+			}
+		}
+	}
 	start := time.Now()
-	failures := s.disk.readCopy(id, buffer, offset)
+	failures := s.disk.readCopyWithTimeout(id, buffer, offset)
 	if len(buffer) <= maxPointReadBytes {
 		s.config.Background.RecordDiskRead(time.Since(start))
 	}
@@ -77,10 +85,11 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 			return nil
 		}
 	}
-	var sourceIDs []uint64
-	s.runLocked(func() { sourceIDs = r.entry.sourceIDs })
-	s.scheduleReadRepair(r.file, sourceIDs)
-	for remainingIDs := removeServerID(s.sortSources(sourceIDs), s.config.ServerID); len(remainingIDs) > 0; {
+	sourceIDs, remainingIDs := r.listSources()
+	if !errors.Is(failures, errLocalReadTimeout) {
+		s.scheduleReadRepair(r.file, sourceIDs)
+	}
+	for len(remainingIDs) > 0 {
 		serverID, err := s.readHedged(s.ctx, remainingIDs, id, buffer, uint64(offset))
 		remainingIDs = removeServerID(remainingIDs, serverID)
 		if err == nil {
@@ -100,6 +109,12 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v at offset %d: %w: %w", id, offset, storedfile.ErrNoIntactCopy, failures)
 	}
 	return rpc.Errorf(rpc.CodeUnavailable, "read file %v at offset %d: no replica is readable: %w", id, offset, failures)
+}
+
+// listSources returns the servers that may have a copy, and the other ones among them in the order of preference.
+func (r *reader) listSources() (sourceIDs, remoteIDs []uint64) {
+	r.store.runLocked(func() { sourceIDs = r.entry.sourceIDs })
+	return sourceIDs, removeServerID(r.store.sortSources(sourceIDs), r.store.config.ServerID)
 }
 
 // GetDamage implements storedfile.Reader. An intact local copy ends any damage.

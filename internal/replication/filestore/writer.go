@@ -186,6 +186,8 @@ func (w *writer) replicateChunk(newRequest func(serverID uint64) *pb.WriteChunkR
 		case <-lagExpired:
 			if w.hasSubstitutes(pendingIDs) {
 				cancel(errTimeout)
+			} else { // A rack stops counting once its servers have published the failure of their disks.
+				lagExpired = time.After(minLag)
 			}
 		}
 	}
@@ -258,11 +260,31 @@ func (w *writer) copyToSubstitute(file *pb.StoredFile, serverID uint64) error {
 	if response.IsImpaired {
 		return fmt.Errorf("server %d is impaired", serverID)
 	}
-	if err := w.store.copyFile(w.ctx, file, w.activeIDs, serverID, w.purpose); err != nil {
-		return err
+	ctx, cancel := context.WithCancelCause(w.ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { cancel(w.waitForDiskFailure(ctx, serverID)) })
+	err = w.store.copyFile(ctx, file, w.activeIDs, serverID, w.purpose)
+	cancel(nil)
+	watcher.Wait()
+	if err == nil {
+		w.activeIDs = append(w.activeIDs, serverID)
 	}
-	w.activeIDs = append(w.activeIDs, serverID)
-	return nil
+	return err
+}
+
+// waitForDiskFailure returns when ctx ends, or serverID has published a failed disk and has a substitute.
+func (w *writer) waitForDiskFailure(ctx context.Context, serverID uint64) error {
+	for directory := w.store.config.Membership; ; {
+		changed := directory.WatchServers()
+		if directory.GetServer(serverID).GetHasFailedDisk() && w.hasSubstitutes([]uint64{serverID}) {
+			return errTimeout
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // Release implements storedfile.Writer.
