@@ -34,8 +34,6 @@ type binder struct {
 	readsSettings bool
 	// collation is that of the first COLLATE. PostgreSQL fails where two different ones meet.
 	collation string
-	// modifiedTypes has the types that a cast has given a length, a precision or fields.
-	modifiedTypes []*value.Type
 }
 
 // enterLevel counts one level of recursion, until the result is called.
@@ -54,6 +52,7 @@ func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 	defer b.enterLevel()()
 	base := len(b.operands)
 	bound := b.bindNode(s, tree)
+	bound = withModifier(bound, findModifier(tree, bound, b.operands[base:]))
 	if name := getExpandedName(tree, b.operands[base:]); name != "" {
 		marked := *bound
 		marked.written = &expression{operation: callOperation, function: &function.Function{Name: name}, arguments: slices.Clone(b.operands[base:])}
@@ -296,16 +295,9 @@ func (b *binder) bindCast(s *scope, tree *ast.TypeCast) *expression {
 		})...)
 	}
 	operand := b.bindExpression(s, tree.Arg)
-	modifiers := mapSlice(getItems(tree.TypeName.Typmods), func(modifier ast.Node) int64 {
-		number, err := strconv.ParseInt(getNumberText(modifier), 10, 32)
-		refuseIf(err != nil, "a type modifier that is not an integer")
-		return number
-	})
+	modifiers := getModifiers(tree)
 	if len(modifiers) == 0 {
 		return b.castTo(operand, target)
-	}
-	if !slices.Contains(b.modifiedTypes, target) {
-		b.modifiedTypes = append(b.modifiedTypes, target)
 	}
 	if target == value.IntervalType { // INTERVAL '15' MINUTE
 		unit := intervalFieldUnits[int(modifiers[0])]

@@ -190,15 +190,19 @@ func (b *binder) bindUsing(join *joinNode, left, right []namedExpression, names 
 			panic(value.Errorf(value.UndefinedColumn, "column %q specified in USING clause does not exist in both tables, or is repeated", name))
 		}
 		join.conditions = append(join.conditions, b.resolveCall("=", pair...))
-		leftType := pair[0].resultType
+		written := slices.Clone(pair)
 		pair = b.unifyTypes("JOIN/USING", pair)
-		column := pair[0]
+		column, modifier := pair[0], combineModifiers(pair...)
+		// An inner join of PostgreSQL prefers the side that needs no conversion.
+		isConverted := func(side int) bool {
+			return written[side].resultType != pair[side].resultType || written[side].modifier != modifier && written[side].modifier != unknownModifier
+		}
 		if join.isPreserved == [2]bool{true, true} {
 			column = b.newOperation(coalesceOperation, column.resultType, pair...)
-		} else if join.isPreserved[1] || !join.isPreserved[0] && leftType != column.resultType {
+		} else if join.isPreserved[1] || !join.isPreserved[0] && isConverted(0) && !isConverted(1) {
 			column = pair[1]
 		}
-		merged = append(merged, namedExpression{name, column})
+		merged = append(merged, namedExpression{name, withModifier(column, modifier)})
 	}
 	return append(merged, slices.DeleteFunc(slices.Concat(left, right), func(column namedExpression) bool { return slices.Contains(names, column.name) })...)
 }
@@ -213,7 +217,7 @@ func (b *binder) storeColumns(r relation) relation {
 			}
 			if !slices.Contains(project.sources, column.expression) {
 				project.sources = append(project.sources, column.expression)
-				project.outputs = append(project.outputs, b.newSlot(column.name, column.expression.resultType))
+				project.outputs = append(project.outputs, b.newSlotFor(column.name, column.expression))
 			}
 			return namedExpression{column.name, project.outputs[slices.Index(project.sources, column.expression)]}
 		})

@@ -84,10 +84,12 @@ func (b *binder) bindValues(s *scope, lists []ast.Node) (query relation) {
 	}
 	checkColumnCount(len(rows[0]))
 	for columnIndex := range rows[0] {
-		for rowIndex, e := range b.unifyTypes("VALUES", mapSlice(rows, func(row []*expression) *expression { return row[columnIndex] })) {
+		sources := b.unifyTypes("VALUES", mapSlice(rows, func(row []*expression) *expression { return row[columnIndex] }))
+		for rowIndex, e := range sources {
 			rows[rowIndex][columnIndex] = e
 		}
-		query.columns = append(query.columns, b.newColumns([]Column{{fmt.Sprint("column", columnIndex+1), rows[0][columnIndex].resultType}})...)
+		name := fmt.Sprint("column", columnIndex+1)
+		query.columns = append(query.columns, namedExpression{name, b.newSlotFor(name, sources...)})
 	}
 	query.plan = &rowsNode{name: "VALUES", outputs: query.getExpressions(), listRows: func(x *execution) [][]value.Value {
 		memory := memoryAccount{budget: x.memory}
@@ -104,7 +106,7 @@ func (b *binder) newUnion(left, right relation) (query relation, _ *unionNode) {
 	branches := [2]*projectNode{{input: left.plan}, {input: right.plan}}
 	for index, column := range left.columns {
 		pair := b.unifyTypes("UNION", []*expression{column.expression, right.columns[index].expression})
-		query.columns = append(query.columns, namedExpression{column.name, b.newSlot(column.name, pair[0].resultType)})
+		query.columns = append(query.columns, namedExpression{column.name, b.newSlotFor(column.name, pair...)})
 		for side, branch := range branches {
 			branch.sources, branch.outputs = append(branch.sources, pair[side]), append(branch.outputs, query.columns[index].expression)
 		}

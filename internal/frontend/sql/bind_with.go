@@ -81,7 +81,9 @@ func (b *binder) bindCommonTableUse(common *commonTable) relation {
 		bound.columns = renameColumns(bound.columns, common.tree.Ctename, common.tree.Aliascolnames)
 		return bound
 	}
-	r := relation{columns: b.newColumns(describeColumns(common.bound.columns))}
+	r := relation{columns: mapSlice(common.bound.columns, func(column namedExpression) namedExpression {
+		return namedExpression{column.name, b.newSlotFor(column.name, column.expression)}
+	})}
 	r.plan = &rowsNode{name: common.tree.Ctename, outputs: r.getExpressions(), source: common.bound.plan, listRows: common.listRows}
 	return r
 }

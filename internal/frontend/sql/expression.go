@@ -47,6 +47,8 @@ type expression struct {
 	slot int
 	// name is that of a slot in EXPLAIN and in errors.
 	name string
+	// modifier is empty unless PostgreSQL may give resultType a length, a precision or fields; see findModifier.
+	modifier string
 	// isConstant means that the value is the same throughout an execution.
 	isConstant bool
 	// isLiteral means that it depends on neither a parameter nor a table.

@@ -101,7 +101,7 @@ type aggregateNode struct {
 
 func (b *builder) newAggregateNode(input node, keys []*expression, calls []*aggregateCall) *aggregateNode {
 	return &aggregateNode{input: input, keys: keys, calls: calls, keyOutputs: mapSlice(keys, func(key *expression) *expression {
-		return b.newSlot(describeExpression(nil, key), key.resultType)
+		return b.newSlotFor(describeExpression(nil, key), key)
 	})}
 }
 

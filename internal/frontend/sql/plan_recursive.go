@@ -1,12 +1,8 @@
 package sql
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/multigres/multigres/go/common/parser/ast"
 
-	"github.com/kobalt-grid/regiondb/internal/frontend/sql/function"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
@@ -29,7 +25,6 @@ func (b *binder) bindRecursiveQuery(s *scope, common *ast.CommonTableExpr) relat
 	first.columns = renameColumns(first.columns, common.Ctename, common.Aliascolnames)
 	workingTable := &commonTable{tree: common, bound: &relation{columns: first.columns}}
 	termScope := &scope{parent: s, commonTables: map[string]*commonTable{common.Ctename: workingTable}, isRecursiveTerm: true}
-	modifiedTypes := b.modifiedTypes
 	second := b.bindUntypedQuery(termScope, tree.Rarg)
 	query, union := b.newUnion(first, second)
 	for index, output := range union.outputs {
@@ -37,23 +32,12 @@ func (b *binder) bindRecursiveQuery(s *scope, common *ast.CommonTableExpr) relat
 			panic(value.Errorf(value.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall",
 				common.Ctename, index+1, firstType.SQLName, output.resultType.SQLName))
 		}
-		refuseIf(slices.Contains(modifiedTypes, cmp.Or(output.resultType.Element, output.resultType)) && !b.keepsModifier(first.columns[index].expression, second.columns[index].expression),
+		// As in PostgreSQL, the union must have the modifier of the first term.
+		refuseIf(output.modifier != first.columns[index].expression.modifier || output.modifier == unknownModifier,
 			"a recursive query with a length or precision, unless both terms cast the column to it,")
 	}
 	query.plan = &recursiveNode{unionNode: union, workingTable: workingTable, isDistinct: !tree.All}
 	return query
-}
-
-// keepsModifier reports whether first surely has no type modifier or the one of second, as PostgreSQL requires.
-func (b *binder) keepsModifier(first, second *expression) bool {
-	if first.operation == slotOperation {
-		return b.rowKeys[first.slot] != nil
-	}
-	if first.operation != callOperation {
-		return first.resultType != value.IntervalType && first.operation == literalOperation
-	}
-	return function.IsOperator(first.function.Name) || first.function.Name == first.resultType.Name &&
-		second.operation == callOperation && second.function.Name == first.function.Name && slices.EqualFunc(first.arguments[1:], second.arguments[1:], isEqual)
 }
 
 func (n *recursiveNode) emitRows(x *execution, emit func() bool) bool {

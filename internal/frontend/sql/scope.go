@@ -100,7 +100,7 @@ func (b *binder) findInScope(s *scope, names []string) *expression {
 	if index < 0 {
 		index = len(s.correlation.arguments)
 		s.correlation.arguments = append(s.correlation.arguments, outer)
-		s.correlation.parameters = append(s.correlation.parameters, b.newSlot("outer "+names[len(names)-1], outer.resultType))
+		s.correlation.parameters = append(s.correlation.parameters, b.newSlotFor("outer "+names[len(names)-1], outer))
 	}
 	return s.correlation.parameters[index]
 }
