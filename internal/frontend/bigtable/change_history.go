@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 )
@@ -44,7 +45,7 @@ func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Ran
 }
 
 // rewindCursor moves current back to callTime. It subtracts the elapsed time from the regions' clocks, which
-// needs no wall clock of the gateway. The result may precede callTime by the duration of that round.
+// needs no wall clock of the gateway. The result may precede callTime by the fastest reply of a region.
 // A region with change.SteppedClockTime keeps its position.
 func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time, retention time.Duration) (client.ChangeCursor, error) {
 	keys := client.Range{Start: current.Positions[0].Keys.Start, End: current.Positions[len(current.Positions)-1].Keys.End}
@@ -54,16 +55,15 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 	}
 	startTime := clocks.GetWatermark() - time.Since(callTime).Microseconds()
 	stepped := slices.DeleteFunc(clocks.Positions, func(position client.ChangePosition) bool { return position.Time != change.SteppedClockTime-1 })
-	isRewound := false
-	for index := range current.Positions {
-		position := &current.Positions[index]
-		isStepped := slices.ContainsFunc(stepped, func(other client.ChangePosition) bool { return !other.Keys.Intersect(position.Keys).IsEmpty() })
-		if position.Time > startTime && !isStepped {
-			position.Time, isRewound = startTime, true
+	lastWrites := slices.Clone(current.Positions)
+	err = syncutil.RunEach(ctx, slices.All(lastWrites), maxPositionCount, func(ctx context.Context, index int, lastWrite client.ChangePosition) (err error) {
+		if !slices.ContainsFunc(stepped, func(other client.ChangePosition) bool { return !other.Keys.Intersect(lastWrite.Keys).IsEmpty() }) {
+			current.Positions[index].Time, err = refineStartTime(ctx, table, lastWrite, startTime, callTime)
 		}
-	}
-	if !isRewound {
-		return current, nil
+		return err
+	})
+	if err != nil || slices.EqualFunc(current.Positions, lastWrites, func(a, b client.ChangePosition) bool { return a.Time == b.Time }) {
+		return current, err
 	}
 	if _, err = readNextCursor(ctx, table, current, 0); errors.Is(err, client.ErrChangesExpired) {
 		for index := range current.Positions {
@@ -75,6 +75,24 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 		}
 	}
 	return current, err
+}
+
+// clockSampleCount bounds the further probes of a region whose last write may follow the call.
+const clockSampleCount = 4
+
+// refineStartTime returns the earlier of lastWrite's time and a lower bound of its keys' clock at callTime. startTime is such
+// a bound too, but lacks the time of the slowest region's reply, and so may precede a range deletion from before the call.
+func refineStartTime(ctx context.Context, table *client.Table, lastWrite client.ChangePosition, startTime int64, callTime time.Time) (int64, error) {
+	for count := 0; count < clockSampleCount && startTime < lastWrite.Time; count++ {
+		clocks, err := findCurrentCursor(ctx, table, lastWrite.Keys, change.ProbeTime, change.ProbeTime)
+		if err != nil {
+			return 0, err
+		}
+		if !slices.ContainsFunc(clocks.Positions, func(position client.ChangePosition) bool { return position.Time >= change.SteppedClockTime-1 }) {
+			startTime = max(startTime, clocks.GetWatermark()-time.Since(callTime).Microseconds())
+		}
+	}
+	return min(startTime, lastWrite.Time), nil
 }
 
 // readNextCursor returns the cursor after one batch from cursor.

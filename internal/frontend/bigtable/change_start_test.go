@@ -221,3 +221,16 @@ func TestChangeStreamHasNoEarlierWriteAfterABackwardStep(t *testing.T) {
 		require.Equal(t, []string{"k1 a:q=later"}, listTexts(changes))
 	})
 }
+
+func TestSlowRegionStartsNoOtherRegionBeforeAnEarlierRangeDeletion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NotEqual(t, f.findOwner("k1"), f.findOwner("k8"))
+		f.enableChangeStream()
+		time.Sleep(5 * time.Second)
+		f.Fabric.SetLinkDelay(f.findOwner("k8"), adapterHost, 20*time.Millisecond, 20*time.Millisecond)
+		require.NoError(t, f.native.DeleteRange(t.Context(), client.NewPrefixRange([]byte("k1"))))
+		time.Sleep(2 * time.Millisecond)
+		changes := f.readChanges(&changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(time.Second))})
+		require.Empty(t, changes)
+	})
+}

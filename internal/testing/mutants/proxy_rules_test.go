@@ -35,7 +35,7 @@ var proxyMutants = []mutant{
 	},
 	{
 		"a change stream starts at its call",
-		"frontend/bigtable/change_history.go", `position.Time > startTime &&`, `position.Time < 0 &&`,
+		"frontend/bigtable/change_history.go", `min(startTime, lastWrite.Time)`, `lastWrite.Time`,
 		"frontend/bigtable", "JustAfterItsCall",
 	},
 	{
