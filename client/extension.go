@@ -125,10 +125,8 @@ func (extensions) GetBufferedBytes(stored RangeRow) int { return stored.buffered
 func (extensions) ReplaceFinerVersions(m *Mutation) { m.mutation.Flags |= row.ReplacesFinerVersions }
 
 func (extensions) RoundToMilliseconds(m *Mutation) *Mutation {
-	m.mutation.Flags = m.mutation.Flags&^row.HasCurrentTimestamp | row.HasRoundingCaller
-	if time.Since(time.UnixMicro(m.mutation.GetMaxExplicitTimestamp())).Abs() < row.MaxCallerDelay {
-		m.mutation.Flags |= row.HasCurrentTimestamp
-	}
+	m.mutation.Flags |= row.HasRoundingCaller
+	m.mutation.SetSenderTime(time.Now())
 	for _, operations := range [][]row.Operation{m.mutation.Operations, m.mutation.ElseOperations} {
 		for index := range operations {
 			operations[index].RoundsTimestamp = true

@@ -24,7 +24,7 @@ The gateway's host name and its addresses beyond loopback no longer count as exc
 
 ## What remains
 
-A proxy with the caller's own gRPC library, and without a forwarding header, sends the bytes of a direct caller. On loopback it still defeats the records. Behind a second proxy, it still lets gRPC repeat a call that is sent once.
+A proxy that is built on gRPC and adds no forwarding header, if it has the caller's own library or [drops `x-goog-api-client`](bug-L2383-loopback-proxy-drops-client-header.md), sends the bytes of a direct caller. On loopback it still defeats the records. Behind a second proxy, it still lets gRPC repeat a call that is sent once.
 
 ## Costs
 

@@ -23,6 +23,10 @@ var regionChanges = map[string]func(*fixture) error{
 	"move":     func(f *fixture) error { return f.native.MoveRegion(f.t.Context(), []byte("k1"), "") },
 	"split":    func(f *fixture) error { return f.native.SplitRegion(f.t.Context(), []byte("k2")) },
 	"failover": func(f *fixture) error { f.KillServer(f.findOwner("k1")); return nil },
+	"new family and move": func(f *fixture) error {
+		require.NoError(f.t, f.native.Alter(f.t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "c"}}}))
+		return f.native.MoveRegion(f.t.Context(), []byte("k1"), "")
+	},
 	"merge": func(f *fixture) error {
 		require.NoError(f.t, f.native.SplitRegion(f.t.Context(), []byte("k1")))
 		return f.native.MergeRegion(f.t.Context(), []byte("k0"))
@@ -154,6 +158,8 @@ func TestWriteIsNotHiddenAfterAStepOfClusterTime(t *testing.T) {
 			}
 			require.NoError(t, f.setNatively("k1", "server"))
 			requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k1", formatSetNow("hidden")))
+			futureCell := fmt.Sprintf(`mutations { set_cell { family_name: "a" timestamp_micros: %d } }`, time.Now().Add(time.Hour).UnixMilli()*1000)
+			requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k1", formatSetNow("hidden")+futureCell))
 			lower := formatSetAt(time.Now().Add(-time.Second), "lower")
 			require.NoError(t, f.mutateRow(t.Context(), "k2", formatSetNow("higher")))
 			require.NoError(t, f.mutateRow(t.Context(), "k2", lower))
@@ -161,19 +167,45 @@ func TestWriteIsNotHiddenAfterAStepOfClusterTime(t *testing.T) {
 	}
 }
 
-func TestWriteIsAcceptedBelowAConcurrentServerTimestamp(t *testing.T) {
+func TestWriteIsAcceptedBelowAConcurrentServerTimestampUnlessItsRowWasRead(t *testing.T) {
+	newMutation := func() *client.Mutation { return client.NewMutation([]byte("k1")) }
+	for name, pending := range map[string]*client.Mutation{
+		"blind":       newMutation().Set("a", "q", []byte("server")),
+		"increment":   newMutation().Increment("a", "q", 1),
+		"append":      newMutation().Append("a", "q", []byte("server")),
+		"conditional": newMutation().If(client.ColumnExists("a", "q")).Else().Set("a", "q", []byte("server")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				write, owner, results := formatSetNow("concurrent"), f.findOwner("k1"), make(chan error, 1)
+				require.NoError(t, f.mutateRow(t.Context(), "k1", deleteText))
+				for name := range f.Servers {
+					f.Fabric.SetLinkDelay(owner, name, 50*time.Millisecond, 50*time.Millisecond)
+				}
+				time.Sleep(5 * time.Millisecond)
+				go func() { results <- getError(f.native.Mutate(t.Context(), pending)) }()
+				time.Sleep(20 * time.Millisecond)
+				err := f.mutateRow(t.Context(), "k1", write)
+				require.NoError(t, <-results)
+				if name != "blind" {
+					requireStatus(t, codes.InvalidArgument, hiddenText, err)
+					return
+				}
+				require.NoError(t, err)
+				require.Equal(t, []string{"server", "concurrent"}, f.readValues(t, ""))
+			})
+		})
+	}
+}
+
+func TestDeletionOfOnlyTheNewestVersionHidesNoWrite(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		write, owner, results := formatSetNow("concurrent"), f.findOwner("k1"), make(chan error, 1)
-		require.NoError(t, f.mutateRow(t.Context(), "k1", deleteText))
-		for name := range f.Servers {
-			f.Fabric.SetLinkDelay(owner, name, 50*time.Millisecond, 50*time.Millisecond)
-		}
+		lower := formatSetAt(time.Now().Add(-time.Second), "lower")
+		require.NoError(t, f.setNatively("k1", "server"))
 		time.Sleep(5 * time.Millisecond)
-		go func() { results <- f.setNatively("k1", "server") }()
-		time.Sleep(20 * time.Millisecond)
-		require.NoError(t, f.mutateRow(t.Context(), "k1", write))
-		require.NoError(t, <-results)
-		require.Equal(t, []string{"server", "concurrent"}, f.readValues(t, ""))
+		deletion := fmt.Sprintf(`mutations { delete_from_column { family_name: "a" column_qualifier: "q" time_range { start_timestamp_micros: %d } } }`, time.Now().UnixMilli()*1000)
+		require.NoError(t, f.mutateRow(t.Context(), "k1", formatSetNow("client")))
+		requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k1", deletion+lower))
 	})
 }
 

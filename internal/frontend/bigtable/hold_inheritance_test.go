@@ -55,8 +55,18 @@ func TestNativeWriteAfterAMergeFailsNoLaterRoundedWrite(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.useMicroseconds()
 		require.NoError(t, f.native.SplitRegion(t.Context(), []byte("k5")))
-		require.NoError(t, f.mutateRow(t.Context(), "k7", formatSetNow("first")))
+		require.NoError(t, f.setNatively("k8", "updates the route"))
+		for _, key := range []string{"k2", "k7"} { // Both regions then hold native writes.
+			require.NoError(t, f.mutateRow(t.Context(), key, formatSetNow("first")))
+		}
+		sleepIntoNextMillisecond()
+		write := formatSetNow("spans the merge")
+		require.NoError(t, f.setNatively("k2", "native"))
 		require.NoError(t, f.native.MergeRegion(t.Context(), []byte("k1")))
+		requireStatus(t, codes.InvalidArgument, hiddenText, f.mutateRow(t.Context(), "k2", write)) // A slow clock sends the same call.
+		require.Equal(t, "native", f.readNewestValue("k2"))
+		require.NoError(t, f.mutateRow(t.Context(), "k7", write))
+		require.Equal(t, "spans the merge", f.readNewestValue("k7"))
 		require.NoError(t, f.setNatively("k8", "updates the route"))
 		f.readValues(t, "")
 		sleepIntoNextMillisecond()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -68,7 +69,7 @@ func (t openedTable) mutateRows(ctx context.Context, writes []*entryWrite) []cli
 			case attempt > 0 && !needsTable(index):
 			case err != nil:
 				results[index].Err = err
-			case firstAttemptTime != 0 && firstAttemptTime < identity.predecessorEndTime:
+			case firstAttemptTime != 0 && firstAttemptTime < identity.predecessorEndTime && !t.isInFuture(ctx, write, identity.predecessorEndTime):
 				results[index].Err = errEarlierTable
 			default:
 				if write.cookieTableID == 0 || hasToken(write.source) {
@@ -86,6 +87,13 @@ func (t openedTable) mutateRows(ctx context.Context, writes []*entryWrite) []cli
 		minID = identity.id + 1
 	}
 	return results
+}
+
+// isInFuture reports whether cluster time has stepped back below clusterTime, which then orders nothing.
+func (t openedTable) isInFuture(ctx context.Context, write *entryWrite, clusterTime int64) bool {
+	const maxIssueTimeError = 3 * time.Second
+	id, _, _ := extension.IssueRequestID(ctx, t.Table, write.source.GetRowKey()) // Only the table's id needs a route.
+	return clusterTime-id.GetIssueTime() > maxIssueTimeError.Microseconds()
 }
 
 // markTokenRefusal converts the refusal of a caller that resends by itself. It stays definite

@@ -52,6 +52,15 @@ func TestTokenAppliesToNoLaterTableWithTheSameName(t *testing.T) {
 	})
 }
 
+func TestTokenAppliesToATableThatWasCreatedWhileClusterTimeWasAhead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.setClusterTimeOffset(5 * time.Minute)
+		f.replaceTable()
+		f.setClusterTimeOffset(0)
+		require.NoError(t, f.mutateRow(t.Context(), "k1", putText+formatToken()))
+	})
+}
+
 func TestRefusedResendOfATokenGetsUnknown(t *testing.T) {
 	for name, refuseWrites := range map[string]func(f *fixture){
 		"dropped table": func(f *fixture) { require.NoError(f.t, f.native.Drop(f.t.Context())) },

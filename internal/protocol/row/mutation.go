@@ -132,6 +132,8 @@ type Mutation struct {
 	Operations     []Operation
 	ElseOperations []Operation
 	Flags          MutationFlags
+	// SenderTime is zero, or the sender's own clock if an explicit timestamp is within MaxCallerDelay of it. It is sent in milliseconds.
+	SenderTime int64
 }
 
 // MutationFlags are encoded above the eight bits of the condition's kind.
@@ -145,26 +147,24 @@ const (
 	// a whole millisecond then replaces the newest version within that millisecond.
 	ReplacesFinerVersions
 	_ // reserved
-	// HasCurrentTimestamp says that the highest explicit timestamp is within MaxCallerDelay of the sender's own clock.
-	HasCurrentTimestamp
 
-	mutationFlagsShift = 8
+	mutationFlagsShift, senderTimeShift = 8, 16
 )
 
 // MaxCallerDelay is how far from the current time a timestamp still counts as a reading of its caller's clock.
 const MaxCallerDelay = 10 * time.Second
 
-// GetMaxExplicitTimestamp returns ServerTimestamp if no operation of either list has an explicit one.
-func (m *Mutation) GetMaxExplicitTimestamp() int64 {
-	maxTimestamp := ServerTimestamp
+// SetSenderTime sets SenderTime to now or zero.
+func (m *Mutation) SetSenderTime(now time.Time) {
+	m.SenderTime = 0
 	for _, operations := range [...][]Operation{m.Operations, m.ElseOperations} {
 		for index := range operations {
-			if operation := &operations[index]; operation.HasExplicitTimestamp() {
-				maxTimestamp = max(maxTimestamp, operation.Timestamp)
+			if operation := &operations[index]; operation.HasExplicitTimestamp() && now.Sub(time.UnixMicro(operation.Timestamp)).Abs() < MaxCallerDelay {
+				m.SenderTime = max(now.UnixMilli(), 0) * 1000
+				return
 			}
 		}
 	}
-	return maxTimestamp
 }
 
 // Result is the outcome of a mutation.
@@ -177,7 +177,7 @@ type Result struct {
 
 // Append appends the mutation's encoding.
 func (m *Mutation) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
+	buffer = binary.AppendUvarint(buffer, uint64(m.SenderTime/1000)<<senderTimeShift|uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
 	if m.Condition.Kind != ConditionNone {
 		buffer = AppendBytes(buffer, m.Condition.Family)
 		buffer = AppendBytes(buffer, m.Condition.Qualifier)
@@ -226,6 +226,7 @@ func (m *Mutation) DecodeCharged(input []byte, memory *admission.Reservation) ([
 	header := decoder.ReadUvarint()
 	m.Condition = Condition{}
 	m.Condition.Kind, m.Flags = ConditionKind(header), MutationFlags(header>>mutationFlagsShift)
+	m.SenderTime = int64(header>>senderTimeShift) * 1000
 	if m.Condition.Kind != ConditionNone {
 		m.Condition.Family, m.Condition.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
 		m.Condition.Value = decoder.ReadBytes()

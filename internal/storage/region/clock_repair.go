@@ -69,7 +69,7 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.commitChange(ctx, manifestUpdate{job: rewrite, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
+	err = r.commitChange(ctx, manifestUpdate{job: rewrite, changes: changes, setsClock: true, datesCells: true, update: func(manifest *pb.Manifest) {
 		manifest.Files, manifest.SchemaChange, manifest.TimestampMark = files, nil, now.ClusterTime
 		manifest.ClockRepairMark = max(manifest.ClockRepairMark+1, readPoint)
 	}})

@@ -247,7 +247,7 @@ func (i *Ingestion) commitFiles(id row.RequestID, deletedRanges []row.Range, lin
 	}
 	now = now.AdvanceTo(row.RoundUp(linked.timestampMark, now.Granularity))
 	receiptTimestamp := i.AdvanceReceiptTimestamp()
-	err = r.commitChange(i.job.ctx, manifestUpdate{job: i.job, changes: changes, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
+	err = r.commitChange(i.job.ctx, manifestUpdate{job: i.job, changes: changes, setsClock: true, datesCells: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
 		if len(manifest.Files) == 0 { // The deletions hide nothing, and need no purge.
 			files[0].DeletionTimestamp = 0
 		}

@@ -24,6 +24,8 @@ type manifestUpdate struct {
 	isFlush bool
 	// setsClock gives the region the clocks of the manifest. No record may be pending.
 	setsClock bool
+	// datesCells is set with setsClock if cells may have got server timestamps without a record.
+	datesCells bool
 	// commit, if set, replaces the region's committer. It may fail with ErrIngestionAborted,
 	// which leaves the region as it was.
 	commit ManifestCommitter
@@ -54,7 +56,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	manifest.OpenClaims = nil
 	manifest.ExpiryLimit = durable.RaiseExpiryLimit(manifest).ExpiryLimit
 	committed.update(manifest)
-	if committed.setsClock { // An ingestion, a restore or a repair dates cells without a record.
+	if committed.datesCells {
 		serverTimestampBound = manifest.TimestampMark
 	}
 	storeServerTimestampBound(manifest, serverTimestampBound)

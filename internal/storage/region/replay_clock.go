@@ -36,7 +36,7 @@ func (r *Region) AdvanceClocks(ctx context.Context, advance *pb.ClockAdvance) er
 	if now.ClusterTime == 0 {
 		return fmt.Errorf("advance the clocks of region %d: %w", r.id, errNoClusterTime)
 	}
-	return r.commitChange(ctx, manifestUpdate{setsClock: true, update: func(manifest *pb.Manifest) {
+	return r.commitChange(ctx, manifestUpdate{setsClock: true, datesCells: true, update: func(manifest *pb.Manifest) {
 		now.StoreInManifest(manifest)
 	}})
 }

@@ -1,6 +1,8 @@
 package region
 
 import (
+	"cmp"
+
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/regionclock"
@@ -39,11 +41,7 @@ func (r *Region) trackTimestampOrigin(applied *record, maxCellTimestamp int64) {
 
 // getMinCurrentTimestamp returns the lowest explicit timestamp of mutation that may be a reading of its caller's clock.
 func getMinCurrentTimestamp(mutation *row.Mutation, now *regionclock.WriteTime) int64 {
-	currentTime := now.ClusterTime
-	if mutation.Flags&row.HasCurrentTimestamp != 0 {
-		currentTime = min(currentTime, mutation.GetMaxExplicitTimestamp())
-	}
-	return currentTime - row.MaxCallerDelay.Microseconds()
+	return min(now.ClusterTime, cmp.Or(mutation.SenderTime, now.ClusterTime)) - row.MaxCallerDelay.Microseconds()
 }
 
 // cacheClientCells takes the list of operations that executed applies, before their resolution. It reports whether the
@@ -66,14 +64,15 @@ func (r *Region) cacheClientCells(executed *write, operations []row.Operation, n
 	return hasClientTimestamps
 }
 
-// getCheckedTimes returns the argument of resolve.MayBeHidden for mutation, or the zero range if no operation is in it. A
-// version that is not visible yet is concurrent with mutation, which can therefore precede it. The caller holds the mutex.
+// getCheckedTimes returns the argument of resolve.MayBeHidden for mutation, or the zero range if no operation is in it. A version
+// that is not visible yet is concurrent with mutation, which can therefore precede it, unless that write or a later
+// one has read its row without mutation. The caller holds the mutex.
 func (r *Region) getCheckedTimes(mutation *row.Mutation, now *regionclock.WriteTime) row.TimeRange {
 	if mutation.Flags&row.HasRoundingCaller == 0 {
 		return row.TimeRange{}
 	}
-	visibleTimestamp := max(r.durable.GetReadPoint(), r.manifest.TimestampMark)
-	current := row.TimeRange{Start: getMinCurrentTimestamp(mutation, now), End: min(r.getServerTimestampBound(), visibleTimestamp)}
+	orderedTimestamp := max(r.durable.GetReadPoint(), r.manifest.TimestampMark, r.lastReadingTimestamp)
+	current := row.TimeRange{Start: getMinCurrentTimestamp(mutation, now), End: min(r.getServerTimestampBound(), orderedTimestamp)}
 	var checked row.TimeRange
 	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := range operations {

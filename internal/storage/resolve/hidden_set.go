@@ -47,13 +47,20 @@ func findHiddenSet(operations []row.Operation, checkedTimes row.TimeRange, reade
 	}
 	err = visitNewestCells(columns, readers.ReadCheckedCells, func(cell row.Cell) {
 		written := writes[[2]string{string(cell.Family), string(cell.Qualifier)}]
-		if cell.Timestamp <= written.maxTimestamp || cell.Timestamp > checkedTimes.End || deletedFamilies[string(cell.Family)] || readers.HasClientTimestamp(&cell) {
+		if cell.Timestamp <= written.maxTimestamp || deletedFamilies[string(cell.Family)] {
 			return
 		}
+		isAccepted := cell.Timestamp > checkedTimes.End || readers.HasClientTimestamp(&cell)
 		for _, deleted := range written.deletedTimes {
 			if deleted.Contains(cell.Timestamp) {
-				return
+				if deleted.Start-1 <= written.maxTimestamp {
+					return
+				}
+				isAccepted = false // An older version, which was not read, becomes the newest.
 			}
+		}
+		if isAccepted {
+			return
 		}
 		rejection = fmt.Errorf("a cell of column %s:%q with timestamp=%d would be hidden by a version that the server may have dated, which is later by %v; "+
 			"write it again with the current time or a server timestamp, and check the clocks of the caller and of `regiondb status`",

@@ -14,8 +14,13 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "OriginOfTimestamps",
 	},
 	{
+		"no write precedes a pending one that has read its row",
+		"storage/region/server_timestamps.go", ", r.lastReadingTimestamp)", ")",
+		"frontend/bigtable", "BelowAConcurrent",
+	},
+	{
 		"the clock of the gateway marks a current timestamp",
-		"storage/region/server_timestamps.go", "mutation.Flags&row.HasCurrentTimestamp != 0", "false",
+		"storage/region/server_timestamps.go", "cmp.Or(mutation.SenderTime,", "cmp.Or(0,",
 		"frontend/bigtable", "AfterAStepOfClusterTime",
 	},
 	{

@@ -95,7 +95,7 @@ type attemptFunc func(ctx context.Context, stub bigtablepb.BigtableClient, optio
 
 // repeatAttempts returns an error of the kinds of package client.
 func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempotent bool, attempt attemptFunc) error {
-	if c.isProxied {
+	if c.isProxied && isIdempotent { // Any other call would need a gateway with --single-proxy.
 		ctx = metadata.AppendToOutgoingContext(ctx, "via", "2.0 proxy")
 	}
 	var cookies cookiecall.Cookies
