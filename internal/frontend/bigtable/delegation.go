@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,8 +27,30 @@ type delegatedClients struct {
 	// byIdentity has keys without a PublicKey.
 	byIdentity map[transport.Identity]*client.Client
 	// retired are the clients of the previous certificate, while their calls finish.
-	retired  []*client.Client
-	isClosed bool
+	retired []*client.Client
+	// holdCounts has the clients that stay open after their retirement, until their count is 0.
+	holdCounts map[*client.Client]int
+	isClosed   bool
+}
+
+// HoldClient keeps a new result of GetCallerClient open across a renewal of the gateway's certificate, until release is called.
+func (s *Server) HoldClient(held *client.Client) (release func()) {
+	return s.delegates.holdClient(held)
+}
+
+func (d *delegatedClients) holdClient(held *client.Client) (release func()) {
+	addHolds := func(count int) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if d.holdCounts == nil {
+			d.holdCounts = map[*client.Client]int{}
+		}
+		if d.holdCounts[held] += count; d.holdCounts[held] == 0 {
+			delete(d.holdCounts, held)
+		}
+	}
+	addHolds(1)
+	return func() { addHolds(-1) }
 }
 
 // getClient returns the native client that has the name and the rights of identity.
@@ -90,8 +113,8 @@ func (d *delegatedClients) followCertificate(ctx context.Context, current []byte
 		if loaded := d.loadCertificate(); !bytes.Equal(loaded, current) && d.replaceClients() == nil {
 			current = loaded
 			clock.Sleep(ctx, drainTimeout)
-			d.closeRetiredClients()
 		}
+		d.closeRetiredClients()
 	}
 }
 
@@ -120,12 +143,13 @@ func (d *delegatedClients) retireClients(own *client.Client) {
 	}
 }
 
+// closeRetiredClients spares the held ones, unless d is closed.
 func (d *delegatedClients) closeRetiredClients() {
 	d.mutex.Lock()
-	retired := d.retired
-	d.retired = nil
+	unused := slices.DeleteFunc(slices.Clone(d.retired), func(opened *client.Client) bool { return d.holdCounts[opened] > 0 && !d.isClosed })
+	d.retired = slices.DeleteFunc(d.retired, func(opened *client.Client) bool { return slices.Contains(unused, opened) })
 	d.mutex.Unlock()
-	for _, opened := range retired {
+	for _, opened := range unused {
 		opened.Close()
 	}
 }

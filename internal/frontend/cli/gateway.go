@@ -129,7 +129,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	defer gateway.Close()
 	if postgresListener != nil {
 		defer postgres.Start(postgresListener, postgres.Config{
-			GetClient: gateway.GetCallerClient, TLS: credentials.NewListenConfig(), Logger: logger,
+			GetClient: gateway.GetCallerClient, HoldClient: gateway.HoldClient, TLS: credentials.NewListenConfig(), Logger: logger,
 			MemoryBytes: callBudget.CapacityBytes / 2, BorrowMemory: callBudget.LendBytes,
 		}).Close()
 		logger.Info("serving SQL", "address", postgresListener.Addr().String())

@@ -54,8 +54,9 @@ type connection struct {
 	// closed is closed when the connection holds no more memory.
 	closed chan struct{}
 	// stream is socket, or TLS on it.
-	stream net.Conn
-	output []byte
+	stream     net.Conn
+	output     []byte
+	flushCount int
 
 	catalog.Catalog
 	identity  transport.Identity
@@ -151,6 +152,7 @@ func (c *connection) startSession() bool {
 		if target := c.server.findSession(request.ProcessID); target != nil && subtle.ConstantTimeCompare(target.secretKey[:], request.SecretKey) == 1 {
 			target.cancelQuery()
 		}
+		c.stream.Close() // With TLS, libpq waits for the close_notify alert.
 		return false
 	}
 	if config != nil && c.stream == plaintext {
@@ -283,7 +285,7 @@ func (c *connection) sendError(severity string, err error) {
 		c.server.config.Logger.Error("SQL statement failed with an internal error", "stack", failure.Cause)
 	}
 	text := strings.ReplaceAll(strings.ToValidUTF8(failure.Message, "?"), "\x00", "?")
-	c.sendMessage(&pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: failure.Code, Message: text})
+	c.sendMessage(&pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: failure.Code, Message: text, Routine: failure.Routine})
 }
 
 // reportSettings sends those of the first settingCount reportedSettings that have changed.
@@ -309,6 +311,7 @@ func (c *connection) sendReady() {
 
 // flushOutput ends the connection, and with it the running query, if the write fails.
 func (c *connection) flushOutput() {
+	c.flushCount++
 	c.waitStartNanoseconds.Store(time.Now().UnixNano())
 	if _, err := c.stream.Write(c.output); err != nil {
 		c.terminate()

@@ -2,8 +2,10 @@ package postgres
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
@@ -39,4 +41,16 @@ func (p *portal) executeHeld(ctx context.Context, parameters []value.Value, emit
 		err = emit(rows[index])
 	}
 	return tag, err
+}
+
+func listCursors(evaluation *value.Context, emit func(catalog.Row)) {
+	portals := getConnection(evaluation).portals
+	for _, name := range slices.Sorted(maps.Keys(portals)) {
+		p := portals[name]
+		emit(catalog.Row{"name": name, "statement": p.statement.text, "is_holdable": p.isHeld, "creation_time": p.creationTime})
+	}
+}
+
+func init() {
+	catalog.DefineRelation("pg_cursors", "text: name statement; bool=f: is_holdable is_binary is_scrollable; timestamptz: creation_time", listCursors)
 }

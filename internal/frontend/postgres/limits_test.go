@@ -48,7 +48,7 @@ func TestPreparedStatementsAreChargedByTheirPlans(t *testing.T) {
 		_, err := connection.Prepare(t.Context(), "narrow", "SELECT kwh FROM readings LIMIT 1", nil)
 		require.NoError(t, err)
 		f.setReadingColumns(columnCount)
-		time.Sleep(time.Minute)
+		time.Sleep(2 * time.Second)
 		require.NoError(t, connection.ExecPrepared(t.Context(), "narrow", nil, nil, nil).Read().Err)
 		require.Greater(t, f.server.reservedBytes.Load(), int64(columnCount*minColumnBytes), "the execution has planned the statement again")
 		for index := 0; err == nil && index < 16<<20/(columnCount*minColumnBytes); index++ {

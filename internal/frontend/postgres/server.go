@@ -49,6 +49,8 @@ const (
 type Config struct {
 	// GetClient returns the native client that has the rights and limits of a caller.
 	GetClient func(transport.Identity) (*client.Client, error)
+	// HoldClient, unless nil, keeps a result of GetClient open until release is called.
+	HoldClient func(*client.Client) (release func())
 	// TLS secures the port. Nil selects plaintext.
 	TLS *tls.Config
 	// MemoryBytes is for rows, pages, messages and prepared statements together.
@@ -181,5 +183,11 @@ func (c *connection) FindSchema(ctx context.Context, tableName string, mustReloa
 func (c *connection) SelectRows(ctx context.Context, tableName string, tableID uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
 	c.reserveMemory(0)
 	query.ChargeMemory = c.chargePages
-	return c.getDatabase().SelectRows(ctx, tableName, tableID, query)
+	return func(yield func([]schema.Value, error) bool) {
+		database := c.getDatabase()
+		if c.server.config.HoldClient != nil {
+			defer c.server.config.HoldClient(database.client)()
+		}
+		database.SelectRows(ctx, tableName, tableID, query)(yield)
+	}
 }

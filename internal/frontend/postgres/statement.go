@@ -35,6 +35,8 @@ type preparedStatement struct {
 	reservedBytes int64
 	// planBytes is the part of reservedBytes for the plan.
 	planBytes int64
+	// provisional is nil once the statement's columns are fixed.
+	provisional *provisionalDescription
 }
 
 var emptyStatement = &sql.Statement{}
@@ -46,6 +48,7 @@ type portal struct {
 	formats       formatCodes
 	reservedBytes int64
 	scopeID       int64
+	creationTime  time.Time
 	// isHeld lets the portal outlast the commit of its transaction.
 	isHeld bool
 	// isOpening suspends the execution before its first row; see openCursor.
@@ -141,6 +144,10 @@ func (c *connection) prepareStatement(text string, parsed sql.ParsedStatement, p
 	var err error
 	prepared.Statement, err = c.session.Prepare(ctx, parsed, parameterTypes)
 	raiseError(value.SystemError, err)
+	if prepared.ReadsTables() {
+		prepared.provisional = &provisionalDescription{}
+		prepared.AcceptColumns = func(columns []sql.Column) bool { return c.replaceColumns(prepared, columns) }
+	}
 	return prepared
 }
 
@@ -170,6 +177,9 @@ func (c *connection) parseStatement(message *pgproto3.Parse) {
 	} else if len(statements) == 1 {
 		prepared = c.prepareStatement(message.Query, statements[0], parameterTypes)
 	}
+	if message.Name != "" {
+		c.confirmColumns(prepared)
+	}
 	prepared.planBytes = c.reserveMemory(prepared.CountPlanBytes())
 	c.statements[message.Name], prepared.reservedBytes = prepared, reservedBytes+prepared.planBytes
 	c.sendMessage(&pgproto3.ParseComplete{})
@@ -198,6 +208,9 @@ func (c *connection) bindPortal(message *pgproto3.Bind) {
 		panic(value.Errorf(protocolViolation, "got %d parameters, expected %d", len(message.Parameters), len(statement.ParameterTypes)))
 	}
 	p := &portal{statement: statement, parameters: make([]value.Value, len(message.Parameters)), formats: checkFormats(message.ResultFormatCodes, len(c.getColumns(statement)))}
+	if statement.provisional != nil {
+		statement.provisional.formats = p.formats
+	}
 	c.ForgetTables() // A parameter of type regclass may name a new table.
 	formats, conversion := checkFormats(message.ParameterFormatCodes, len(p.parameters)), c.session.NewChargedContext(c.ctx)
 	defer conversion.Memory.ReleaseAll()
@@ -222,43 +235,14 @@ func (c *connection) addPortal(name string, p *portal) {
 		panic(value.Errorf(duplicateCursor, "portal %.64q already exists", name))
 	}
 	p.reservedBytes = c.reserveMemory(estimateStatementBytes(p.statement.text) + p.statement.CountPlanBytes() + int64(len(name)+value.CountBytes(p.parameters...)))
-	c.portals[name], p.scopeID = p, c.session.GetScopeID()
-}
-
-func (c *connection) describeObject(message *pgproto3.Describe) {
-	if message.ObjectType == 'P' {
-		p := c.getPortal(message.Name)
-		c.describeRows(p.statement, p.formats)
-		return
-	}
-	statement := c.getStatement(message.Name)
-	description := &pgproto3.ParameterDescription{}
-	for _, t := range statement.ParameterTypes {
-		description.ParameterOIDs = append(description.ParameterOIDs, t.OID)
-	}
-	c.sendMessage(description)
-	c.describeRows(statement, nil)
-}
-
-func (c *connection) describeRows(statement *preparedStatement, formats formatCodes) {
-	columns := c.getColumns(statement)
-	if columns == nil {
-		c.sendMessage(&pgproto3.NoData{})
-		return
-	}
-	fields := make([]pgproto3.FieldDescription, len(columns))
-	for index, column := range columns {
-		fields[index] = pgproto3.FieldDescription{
-			Name: []byte(column.Name), DataTypeOID: column.Type.OID, DataTypeSize: column.Type.Size, TypeModifier: -1, Format: formats.getCode(index),
-		}
-	}
-	c.sendMessage(&pgproto3.RowDescription{Fields: fields})
+	c.portals[name], p.scopeID, p.creationTime = p, c.session.GetScopeID(), time.Now()
 }
 
 // executePortal sends at most maxRowCount rows, or all unless that is positive.
 func (c *connection) executePortal(p *portal, maxRowCount int64) {
 	switch {
 	case p.statement.command != nil:
+		c.confirmColumns(p.statement)
 		c.sendMessage(&pgproto3.CommandComplete{CommandTag: []byte(c.executeCommand(p, maxRowCount))})
 	case p.statement.Statement == emptyStatement:
 		c.sendMessage(&pgproto3.EmptyQueryResponse{})
@@ -297,6 +281,7 @@ func (c *connection) advancePortal(p *portal, maxRowCount int64) (rowCount int64
 	if p.resume != nil {
 		_, isSuspended = p.resume()
 	}
+	p.statement.provisional = nil
 	if p.duration += c.endActivity(); !isSuspended {
 		c.finishPortal(p)
 	}

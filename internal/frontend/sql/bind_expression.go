@@ -32,6 +32,7 @@ type binder struct {
 	depth          int
 	// readsSettings is set by current_setting and pg_settings.
 	readsSettings bool
+	expandsStar   bool
 	// collation is that of the first COLLATE. PostgreSQL fails where two different ones meet.
 	collation string
 }

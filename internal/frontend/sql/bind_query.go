@@ -294,7 +294,7 @@ func (b *binder) bindTargets(s *scope, targets []ast.Node) (columns []namedExpre
 				expanded := expandStar(s, strings.Join(getNames(ast.NewNodeList(reference.Fields.Items[:reference.Fields.Len()-1]...)), "."))
 				b.countUses(relation{columns: expanded}.getExpressions()...)
 				b.reserveBytes(64 * len(expanded))
-				columns = append(columns, expanded...)
+				columns, b.expandsStar = append(columns, expanded...), true
 				checkColumnCount(len(columns))
 				continue
 			}

@@ -84,6 +84,8 @@ type table struct {
 	name     string
 	schema   *schema.Schema
 	id       uint64
+	// mask is the table's bit in execution.scannedTables. It is 0 after the first 64 tables.
+	mask uint64
 }
 
 // findTable looks up each name once, so that all uses of it in a statement read one table.
@@ -102,7 +104,7 @@ func (b *binder) findTable(name string) table {
 	case found == nil:
 		panic(value.Errorf(value.UndefinedTable, "table %q has no schema; set one with: regiondb table schema", name))
 	}
-	b.tables = append(b.tables, table{database, name, found, tableID})
+	b.tables = append(b.tables, table{database, name, found, tableID, 1 << len(b.tables)})
 	return b.tables[len(b.tables)-1]
 }
 

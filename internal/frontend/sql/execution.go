@@ -19,7 +19,9 @@ type execution struct {
 	// subqueryResults has recent results of correlated subqueries, and subqueryMemory their size.
 	subqueryResults map[subqueryCall]subqueryResult
 	subqueryMemory  memoryAccount
-	memory          *memoryBudget
+	// scannedTables has the mask of each table whose scan has begun.
+	scannedTables uint64
+	memory        *memoryBudget
 }
 
 func (x *execution) evaluate(e *expression) value.Value {

@@ -76,6 +76,7 @@ func (g *scanGroups) listKeys(omittedKey *expression) []serverOperand {
 }
 
 func (n *scanNode) readRows(x *execution, omittedKey *expression, emit func([]schema.Value) bool) bool {
+	x.scannedTables |= n.mask
 	for row, err := range n.database.SelectRows(x.Context.Context, n.name, n.id, n.buildSelect(x, omittedKey)) {
 		if err != nil {
 			panic(convertClientError(x.Context.Context, err))

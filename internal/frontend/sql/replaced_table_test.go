@@ -37,6 +37,10 @@ func TestStatementReadsNoReplacementOfItsTable(t *testing.T) {
 		}
 		replaceFeeders()
 		require.Equal(t, []string{"4"}, runQuery(t.Context(), session, "SELECT count(*) FROM feeders").rows, "before its first row, a statement follows the replacement")
+		for text, rowCount := range map[string]int{"SELECT serial FROM meters UNION ALL SELECT name FROM feeders": 13, "SELECT '' UNION ALL SELECT name FROM feeders": 5} {
+			replaceFeeders()
+			require.Len(t, runQuery(t.Context(), session, text).rows, rowCount, "also if its first row precedes the scan: %s", text)
+		}
 	})
 }
 

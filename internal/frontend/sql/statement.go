@@ -19,12 +19,14 @@ type Statement struct {
 	ParameterTypes []*value.Type
 	// Columns is nil if the statement returns no rows.
 	Columns []Column
+	// AcceptColumns, if set, is called before the first row if a new schema changes Columns. Unless it returns true, the statement fails.
+	AcceptColumns func(columns []Column) bool
 
 	session *Session
 	tree    ast.Node
 	// query is nil unless the statement is a SELECT or an EXPLAIN.
-	query         *boundQuery
-	readsSettings bool
+	query                      *boundQuery
+	readsSettings, expandsStar bool
 }
 
 type boundQuery struct {
@@ -75,7 +77,7 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	query := b.bindQuery(&scope{}, tree)
 	outputs := query.getExpressions()
 	plan := b.optimizePlan(query.plan, outputs...)
-	statement.ParameterTypes, statement.readsSettings = getTypes(mapSlice(b.parameters, requireTyped)), b.readsSettings
+	statement.ParameterTypes, statement.readsSettings, statement.expandsStar = getTypes(mapSlice(b.parameters, requireTyped)), b.readsSettings, b.expandsStar
 	statement.query = &boundQuery{plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount, byteCount: b.byteCount}
 	if statement.Columns = describeColumns(query.columns); tree != statement.tree {
 		statement.Columns = []Column{{"QUERY PLAN", value.Text}}
@@ -132,17 +134,21 @@ func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit 
 	}
 	s.followSchemas(ctx, false)
 	hasEmitted := false
-	tag, err = s.executeQuery(ctx, parameters, func(row []value.Value) {
+	tag, err = s.executeQuery(ctx, parameters, true, func(row []value.Value) {
 		hasEmitted = true
 		emitRow(row)
 	})
+	if errors.Is(err, errStaleTable) {
+		s.followSchemas(ctx, false)
+		return s.executeQuery(ctx, parameters, false, emitRow)
+	}
 	// The servers refuse a scan that was planned for an earlier schema or table.
 	if errors.Is(err, client.ErrTableNotFound) && hasEmitted { // A repetition must not find the cached id.
 		for _, t := range s.query.tables {
 			t.hasChanged(ctx, true)
 		}
 	} else if (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrTableNotFound)) && !hasEmitted && s.followSchemas(ctx, true) {
-		return s.executeQuery(ctx, parameters, emitRow)
+		return s.executeQuery(ctx, parameters, false, emitRow)
 	}
 	return tag, err
 }
@@ -153,14 +159,26 @@ func (s *Statement) followSchemas(ctx context.Context, mustReload bool) (hasChan
 		return false
 	}
 	rebound := s.session.bindStatement(ctx, s.tree, s.ParameterTypes, true)
-	if !slices.Equal(rebound.Columns, s.Columns) {
-		panic(value.Errorf(value.FeatureNotSupported, "cached plan must not change result type"))
+	if !slices.Equal(rebound.Columns, s.Columns) && (s.AcceptColumns == nil || !s.AcceptColumns(rebound.Columns)) {
+		panic(&value.Error{Code: value.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery"})
 	}
-	s.query = rebound.query
+	s.query, s.Columns = rebound.query, rebound.Columns
 	return true
 }
 
-func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, emitRow func([]value.Value)) (tag string, err error) {
+// ReloadColumns plans a statement with * again if its cached schemas were stale. It asks the cluster for each table.
+func (s *Statement) ReloadColumns(ctx context.Context) (err error) {
+	defer value.RecoverError(&err)
+	if s.expandsStar {
+		s.followSchemas(ctx, true)
+	}
+	return nil
+}
+
+var errStaleTable = errors.New("the statement was planned for an earlier schema or table")
+
+// executeQuery with checksTables fails with errStaleTable before its first row, if a table that it has not scanned yet has changed.
+func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, checksTables bool, emitRow func([]value.Value)) (tag string, err error) {
 	defer value.RecoverError(&err)
 	if len(parameters) != len(s.ParameterTypes) {
 		panic(value.Errorf(value.UndefinedParameter, "got %d parameters, expected %d", len(parameters), len(s.ParameterTypes)))
@@ -185,6 +203,9 @@ func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, 
 	rowCount := 0
 	query.plan.emitRows(x, func() bool {
 		row, rowCount = x.appendValues(row[:0], query.outputs), rowCount+1
+		if rowCount == 1 && checksTables && slices.ContainsFunc(query.tables, func(t table) bool { return x.scannedTables&t.mask == 0 && t.hasChanged(ctx, true) }) {
+			panic(value.WrapError(value.SystemError, errStaleTable))
+		}
 		emitRow(row)
 		return true
 	})

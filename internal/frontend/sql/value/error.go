@@ -57,6 +57,8 @@ type Error struct {
 	Message string
 	// Cause is the error of another package that Message reports, or nil.
 	Cause error
+	// Routine is empty, or the function of PostgreSQL by which drivers recognize the error.
+	Routine string
 }
 
 func (e *Error) Error() string { return e.Message + " (SQLSTATE " + e.Code + ")" }
