@@ -1,6 +1,6 @@
 # H109: servers on the wrong directories acknowledged writes
 
-Status: fixed. [Provisional disks](provisional-disks.md) have since replaced this guard.
+Status: fixed. [Provisional disks](provisional-disks.md) have since replaced this guard, except for servers of 0.6.0 and earlier.
 
 - **Found by:** an independent model tester, operator tools.
 - **Symptom:** After a clean stop, three servers started without their mounts, and acknowledged a write. Back on their intact directories, every region awaited the log of that write.

@@ -1,6 +1,6 @@
 # H119: a region without files opened on the wrong directories
 
-Status: fixed. [Provisional disks](provisional-disks.md) have since replaced this guard.
+Status: fixed. [Provisional disks](provisional-disks.md) have since replaced this guard, except for servers of 0.6.0 and earlier.
 
 - **Found by:** an independent model tester, as the remainder of [H109](bug-H109-writes-on-wrong-directories.md).
 - **Symptom:** Three servers started without their mounts, and a table's empty region acknowledged a write. Back on the intact directories, that region and every scan of the table awaited its log.

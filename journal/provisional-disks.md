@@ -19,9 +19,9 @@ Each of a server's two directories has an id, and its record holds the pair. A r
 The leader accepts the disks when both of these hold:
 
 1. Nothing awaits the former disks: each of their files has a confirmed copy, and each log that lists them is recovered.
-2. The provisional and the absent servers are on at most two machines, or in one rack while another serves. Each later write then has a copy on a disk that is not in doubt.
+2. The provisional and the absent servers are on at most two machines. Each later write then has a copy on a disk that is not in doubt.
 
-Otherwise `status` names the servers, and the operator mounts the disks or runs `declare-gone`. [The format](../docs/formats/log.md#disks-and-declarations) has the details. The three guards are deleted. The probe of [H114](bug-H114-successor-answers-owner-probe.md) stays: it keeps regions from a dead process on any disk.
+Otherwise `status` names the servers, and the operator mounts the disks or runs `declare-gone`. [The format](../docs/formats/log.md#disks-and-declarations) has the details. The guard of L360 is deleted, and the other two apply only to [servers of earlier releases](bug-L2360-mixed-releases-without-mounts.md). The probe of [H114](bug-H114-successor-answers-owner-probe.md) stays: it keeps regions from a dead process on any disk.
 
 ## Options
 
@@ -33,13 +33,13 @@ Otherwise `status` names the servers, and the operator mounts the disks or runs 
 | Only keep regions from provisional servers | Not built. With three of four unmounted, the fourth would own all regions and put two copies on them. |
 | Count only the provisional servers in rule 2 | Servers that restart together register one by one, so each is accepted before the next appears. It is now a mutant. |
 | Accept a disk while its log awaits only another, absent server | Built first. That server then returned on a new disk too, and the log awaited both, while one took writes: 4 of 128 combinations failed. |
-| Count only machines in rule 2 | Landed first. A rack of three that returned on new disks then waited for an operator: 1 of 240 simulation seeds. |
+| Accept any number of machines in one rack while another serves | Built, because 1 of 240 simulation seeds replaced a rack and then waited. Removed after [L2361](bug-L2361-unmounted-rack-takes-all-copies.md). |
 
 ## Costs and limits
 
-- Three machines whose disks are replaced together need `declare-gone`, unless they are one of several racks, also if nothing was lost. So does one beside two absent machines, unless those return or their data is repaired.
+- Three machines whose disks are replaced together need `declare-gone`, also if nothing was lost. So does one beside two absent machines, unless those return or their data is repaired.
 - A replaced server waits for one round of reports and one check of its files before it gets regions.
 - Two unmounted machines that lack nothing are accepted, like two replaced disks. If all servers then crash and the mounts return, a log can have one original disk. It waits for `--accept-data-loss`, which loses no row.
 - Servers that are unmounted one after the other, each after the repair of the last, are replacements. Mounting three of the former disks at once then makes the cluster wait, and the disks in the mount points have the data.
 - An older copy of a disk has the same ids, and is not noticed here.
-- Under a leader of 0.6.0 or earlier, a server accepts its own disks, and that leader's guards apply.
+- Under a leader of 0.6.0 or earlier, a server accepts its own disks, and that leader's guards apply. Three servers with only new data disks stay provisional.

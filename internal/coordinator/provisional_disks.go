@@ -27,7 +27,7 @@ func (a *admin) acceptDisks(ctx context.Context, _ uint64) error {
 	samples := a.sampler.collectSamples(ctx, 0)
 	servers := a.tracker.directory.ListServers()
 	provisional := listProvisionalServers(servers)
-	if queryCluster(a.tracker, func(c clusterView) bool { return c.mayUncertainDisksHoldAllCopies(servers, samples) }) {
+	if queryCluster(a.tracker, func(c clusterView) int { return c.countUncertainMachines(servers, samples) }) >= placement.ReplicaCount {
 		return nil
 	}
 	if isAwaited, err := a.status.awaitsFormerDisks(ctx, provisional); isAwaited || err != nil {
@@ -42,9 +42,9 @@ func (a *admin) acceptDisks(ctx context.Context, _ uint64) error {
 	return a.tracker.mirror.Sync(ctx)
 }
 
-// mayUncertainDisksHoldAllCopies reports whether a write could go only to servers that are provisional, or absent and may
-// return so: servers that restart together register one by one. An absent one that the cluster does without is not counted.
-func (c clusterView) mayUncertainDisksHoldAllCopies(servers []*pb.Server, samples map[uint64]*serverSample) bool {
+// countUncertainMachines counts those with a server that is provisional, or absent and may return so: servers
+// that restart together register one by one. An absent one that the cluster does without is not counted.
+func (c clusterView) countUncertainMachines(servers []*pb.Server, samples map[uint64]*serverSample) int {
 	isCertain := func(server *pb.Server) bool { return samples[server.Incarnation] != nil && !server.IsProvisional() }
 	canWrite := placement.CountMachines(servers, isCertain) >= placement.ReplicaCount
 	isReplica := map[uint64]bool{}
@@ -53,16 +53,14 @@ func (c clusterView) mayUncertainDisksHoldAllCopies(servers []*pb.Server, sample
 			isReplica[serverID] = true
 		}
 	}
-	machineIDs, racks := map[string]bool{}, map[placement.FailureDomain]bool{}
+	machineIDs := map[string]bool{}
 	for _, server := range servers {
 		isUnused := !server.Live && canWrite && !isReplica[server.Id] && len(c.regionsByHolder[server.Id]) == 0
 		if !isCertain(server) && !server.IsGone() && !isUnused {
-			machineIDs[server.MachineId], racks[placement.GetFailureDomain(server)] = true, true
+			machineIDs[server.MachineId] = true
 		}
 	}
-	// No write is confined to one rack while another is live.
-	hasOtherRack := slices.ContainsFunc(servers, func(server *pb.Server) bool { return isCertain(server) && !racks[placement.GetFailureDomain(server)] })
-	return len(machineIDs) >= placement.ReplicaCount && (len(racks) > 1 || !hasOtherRack)
+	return len(machineIDs)
 }
 
 // awaitsFormerDisks reports whether a file or a needed log may be only on the former disks of servers.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
@@ -184,24 +185,45 @@ func TestReplacingEachDiskInTurnNeedsNoOperator(t *testing.T) {
 	})
 }
 
-func TestReplacedDisksOfOneRackNeedNoOperatorBesideAnotherRack(t *testing.T) {
-	for name, racks := range map[string][]string{"two racks": {"a", "b"}, "one rack": {"a"}} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, memcluster.Options{ServerCount: 6, Racks: racks}, 6, func(t *testing.T, f *fixture) {
-				names := []string{"server-1", "server-3", "server-5"}
-				for _, name := range names {
-					require.NoError(t, f.StopServer(name))
-				}
-				f.restartOnDisks(names, nil)
-				time.Sleep(10 * time.Second)
-				if len(racks) == 1 {
-					f.requireProposal(false, names...)
-				} else {
-					require.Empty(t, f.getStatus().Blockers)
-				}
-			})
-		})
-	}
+func TestNewDisksOfAWholeRackNeedADeclaration(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6, Racks: []string{"a", "b"}}, 6, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		names := f.ListRackServers("a")
+		for _, name := range names {
+			require.NoError(t, f.StopServer(name))
+		}
+		f.restartOnDisks(names, nil)
+		time.Sleep(10 * time.Second)
+		f.writeRows("on the other rack")
+		f.requireProposal(false, names...)
+		require.NoError(t, f.declareGone(false, names...))
+		f.waitUntilHealthy()
+		f.requireRows()
+	})
+}
+
+func TestRegionsAwaitTheDisksOfAnEarlierRelease(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.SplitRegion(t.Context(), []byte{0xff, 0xff, 0xff})) // That region has no file.
+		f.writeRows("flushed")
+		require.NoError(t, f.table.Flush(t.Context()))
+		names := slices.Sorted(maps.Keys(f.Servers))
+		for _, name := range names {
+			require.NoError(t, f.StopServer(name))
+		}
+		f.restartOnDisks(names, nil)
+		store := metastore.NewStore(f.Metastore)
+		for _, server := range f.getCoordinator().GetCatalog().ListServers() {
+			require.NoError(t, store.UpdateServer(t.Context(), server.Id, func(record *pb.Server) error {
+				record.DataDiskId, record.FormerDisks = 0, nil // as release 0.6.0 registers
+				return nil
+			}))
+		}
+		time.Sleep(30 * time.Second)
+		for _, region := range f.listRegions() {
+			require.NotEqual(t, f.getCoordinator().GetCatalog().GetServer(region.Route.ServerId).Incarnation, region.Route.Incarnation)
+		}
+	})
 }
 
 func TestLastHolderOfAFileStaysProvisional(t *testing.T) {

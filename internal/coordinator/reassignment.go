@@ -49,7 +49,7 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 	close(logRecovered)
 	r.progress.isLogRecovered = true
 	return r.repeatUntilDone(ctx, func(ctx context.Context) bool {
-		r.planRegions()
+		r.planRegions(ctx)
 		r.announcePlan(nil)
 		if !waitForClose(ctx, expired) {
 			return false
@@ -60,8 +60,10 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 }
 
 // planRegions updates the plan, and probes its owners.
-func (r *reassignment) planRegions() {
+func (r *reassignment) planRegions(ctx context.Context) {
 	r.updatePlan()
+	unconfirmed := r.findUnconfirmedRegions(ctx)
+	r.plan.OldRegions, r.plan.NewRegions = r.selectPlanned(func(_, region metastore.Region) bool { return !unconfirmed[region.Route.RegionId] })
 	r.probes.startProbes(collectOwners(r.plan.NewRegions))
 }
 

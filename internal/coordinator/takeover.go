@@ -30,7 +30,7 @@ func (r *reassignment) attemptTakeover(ctx context.Context, maySealDuringFence b
 			r.probes.startProbes(queryCluster(r.recovery.tracker, func(c clusterView) map[uint64]bool { return c.findLivePeers(r.incarnation) }))
 		}
 		if mayActivate && isNeeded() {
-			r.planRegions()
+			r.planRegions(ctx)
 			// An activation cannot change a manifest.
 			r.plan.OldRegions, r.plan.NewRegions = r.selectPlanned(func(old, region metastore.Region) bool { return old.Manifest == region.Manifest })
 		}

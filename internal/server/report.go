@@ -20,10 +20,8 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	if _, err := s.catalog.WaitForVersion(waitCtx, request.MinCatalogVersion); err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "wait for catalog version %d: %w", request.MinCatalogVersion, err)
 	}
-	if record := s.directory.GetServer(s.serverID); record.IsProvisional() && !request.AcceptsDisks {
-		if err := s.metastore.AcceptDisks(waitCtx, record); err != nil {
-			s.logger.Warn("the server stays provisional until the next report", "error", err)
-		}
+	if !request.AcceptsDisks {
+		s.acceptOwnDisks(waitCtx)
 	}
 	regions := s.current.Load().index.Load().sorted
 	if len(request.Regions) > 0 {

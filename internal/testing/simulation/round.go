@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -40,7 +41,13 @@ func (s *simulation) runRound() {
 	}
 	s.restartFailedServers()
 	s.returnAwaitedDisks()
+	ctx, cancel := context.WithTimeout(s.t.Context(), fault.MaxUnavailable)
+	defer cancel()
+	var operator sync.WaitGroup
+	lostNames := s.injector.ListLostServerDisks()
+	operator.Go(func() { s.load.DeclareReplacedDisks(ctx, lostNames) })
 	s.reportUnavailability(fault.CheckAvailable(s.t.Context(), s.load, "after the faults ended"))
+	operator.Wait()
 	s.checkServers()
 	if s.t.Failed() {
 		return

@@ -114,6 +114,7 @@ func (s *scheduler) runEpisode(ctx context.Context, first fault.Kind) error {
 		return err
 	}
 	go s.acceptLossOfDisks(ctx, lostNames)
+	go s.load.DeclareReplacedDisks(ctx, s.injector.ListLostServerDisks())
 	if err := fault.CheckAvailable(ctx, s.load, "after the fault "+first.Name); err != nil {
 		return err
 	}

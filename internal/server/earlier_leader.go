@@ -1,0 +1,28 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// acceptOwnDisks ends the provisional state under a leader of release 0.6.0 or earlier, which would not. That
+// leader guards against new journals, but cannot see a new data disk beside the former journal. The
+// server accepts such a disk only while too few servers are in doubt to hold every copy of a file.
+func (s *Server) acceptOwnDisks(ctx context.Context) {
+	record := s.directory.GetServer(s.serverID)
+	if !record.IsProvisional() {
+		return
+	}
+	uncertain := slices.DeleteFunc(slices.Clone(s.directory.ListServers()), func(server *pb.Server) bool {
+		return server.Live && !server.IsProvisional() || server.IsGone()
+	})
+	if record.FormerDisks.JournalDiskId == record.DiskId && len(uncertain) >= placement.ReplicaCount {
+		return
+	}
+	if err := s.metastore.AcceptDisks(ctx, record); err != nil {
+		s.logger.Warn("the server stays provisional until the next report", "error", err)
+	}
+}
