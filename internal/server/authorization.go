@@ -117,8 +117,8 @@ func (s *Server) authorizeTarget(identity transport.Identity, target *clientrpc.
 	return access.Authorize(identity, right, table)
 }
 
-// getLeasedCatalog returns the replica's snapshot. If isLeased, it has every grant, drop and schema that has
-// completed: each waits for the incarnations with a lease, and the snapshot is not from before this one.
+// getLeasedCatalog returns the replica's snapshot. If isLeased and the server has a region, it has every grant,
+// drop and schema that has completed: each waits for the incarnations with a lease.
 func (s *Server) getLeasedCatalog() (snapshot *catalog.Snapshot, isLeased bool) {
 	current := s.current.Load()
 	hasLease := current.lease.IsValid()

@@ -47,22 +47,45 @@ func TestNewIncarnationDescribesNoTableFromItsFormerCatalog(t *testing.T) {
 			config.PeerNetwork = markerNetwork{config.PeerNetwork, []byte(marker), &isFailing}
 		}
 	}
-	runCluster(t, memcluster.Options{ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+	runCluster(t, memcluster.Options{ConfigureServer: configure}, func(_ *testing.T, f *fixture) {
 		f.Fabric.Isolate(name)
 		isFailing.Store(true) // The catalog's deltas fail, while the registration and the heartbeats pass.
 		f.setSchema(client.TableSchema{Key: "{" + marker + "}", Columns: marker + " text"})
 		f.Fabric.Heal()
-		connection, describedCount := f.connectToServer(name), 0
-		for index := range 200 {
-			isFailing.Store(index < 100)
-			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-			if response, err := clientrpc.ListTables.Call(ctx, connection, &pb.ListTablesRequest{LastKnownTable: tableName}); err == nil {
-				require.Contains(t, response.String(), marker)
-				describedCount++
-			}
-			<-ctx.Done()
-			cancel()
+		f.requireDescriptionsContain(name, marker, func(index int) { isFailing.Store(index < 100) })
+	})
+}
+
+// requireDescriptionsContain asks a server for the table 200 times in 20 s, each after a call of prepare.
+func (f *fixture) requireDescriptionsContain(serverName, expected string, prepare func(index int)) {
+	connection, describedCount := f.connectToServer(serverName), 0
+	for index := range 200 {
+		prepare(index)
+		ctx, cancel := context.WithTimeout(f.t.Context(), 100*time.Millisecond)
+		if response, err := clientrpc.ListTables.Call(ctx, connection, &pb.ListTablesRequest{LastKnownTable: tableName}); err == nil {
+			require.Contains(f.t, response.String(), expected)
+			describedCount++
 		}
-		require.Positive(t, describedCount)
+		<-ctx.Done()
+		cancel()
+	}
+	require.Positive(f.t, describedCount)
+}
+
+// The expiry of an incarnation without regions seals no log, so its replicas renew its lease.
+func TestExpiredIncarnationWithoutRegionsDescribesNoTable(t *testing.T) {
+	const marker = "column_of_the_new_schema"
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		name := "server-4"
+		require.NotEqual(t, name, f.findOwner("a"))
+		f.Fabric.Isolate(name)
+		f.setSchema(client.TableSchema{Key: "{" + marker + "}", Columns: marker + " text"})
+		f.Fabric.Heal()
+		f.Fabric.Partition([]string{name}, coordinatorNames)
+		f.requireDescriptionsContain(name, marker, func(index int) {
+			if index == 100 {
+				f.Fabric.Heal()
+			}
+		})
 	})
 }

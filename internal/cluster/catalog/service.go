@@ -21,7 +21,10 @@ const (
 	lastKnownTimeout = 50 * time.Millisecond
 )
 
-var errNotFollowing = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
+var (
+	errNotFollowing     = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
+	errLateCoordinators = rpc.Errorf(rpc.CodeUnavailable, "the coordinators are late, and the server has no region")
+)
 
 // ServiceConfig configures a Service.
 type ServiceConfig struct {
@@ -32,6 +35,8 @@ type ServiceConfig struct {
 	IsFollowing func() bool
 	// GetLeasedSnapshot returns the replica's snapshot, and whether it is of an incarnation that holds a lease. Nil means never.
 	GetLeasedSnapshot func() (*Snapshot, bool)
+	// OwnsRegion reports whether that incarnation serves a region. GetLeasedSnapshot requires it.
+	OwnsRegion func() bool
 	// Synchronize returns once the replica has every change committed before the
 	// call. It precedes only the answers that a stale replica would get wrong: a
 	// missing table, a missing right and the list of tables. It is optional.
@@ -144,7 +149,8 @@ func (s *Service) listTables(ctx context.Context, request *pb.ListTablesRequest)
 }
 
 // selectListedSnapshot returns the current snapshot. For a table that the caller may read, the replica's
-// suffices if the coordinators are late, because a grant, a drop and a new schema wait for every server with a lease.
+// suffices if the coordinators are late, because a grant, a drop and a new schema wait for every server with a lease
+// and a region. The lease of one without a region can outlast its expiry, so it sends the caller to another.
 func (s *Service) selectListedSnapshot(ctx context.Context, lastKnownTable string) (*Snapshot, error) {
 	findLastKnown := func() *Snapshot {
 		snapshot, isLeased := s.config.GetLeasedSnapshot()
@@ -160,6 +166,9 @@ func (s *Service) selectListedSnapshot(ctx context.Context, lastKnownTable strin
 			if snapshot, err := s.getCurrentSnapshot(synchronizationContext); err == nil {
 				return snapshot, nil
 			}
+		}
+		if !s.config.OwnsRegion() {
+			return nil, errLateCoordinators
 		}
 		if snapshot := findLastKnown(); snapshot != nil {
 			return snapshot, nil
