@@ -54,7 +54,7 @@ type Change struct {
 	regionClock int64
 	// expiryTime is the TTL clock of a ChangeFamilies, or zero if a release up to 0.4.0 wrote it.
 	expiryTime int64
-	// feedPart is nil unless a ChangeFamilies is from a feed of only some keys.
+	// feedPart is nil unless a ChangeFamilies or the change of a row is from a feed of only some keys.
 	feedPart *feedPart
 	// deletionCheck is nil unless a ChangeDeleteRange has one. It aliases no page.
 	deletionCheck *change.DeletionCheck

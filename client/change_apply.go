@@ -51,6 +51,10 @@ func (c *Change) isOfRow() bool { return c.Kind == ChangePut || c.Kind == Change
 // this process encodes each batch on one processor, and a server applies it on one.
 func (t *Table) applyRowChanges(ctx context.Context, changes []Change, progress *writeState) error {
 	const changesPerBatch, maxBatchCount = 2048, 8
+	changes, err := t.omitDroppedFamilies(ctx, changes)
+	if err != nil {
+		return err
+	}
 	batches := make([][]*Change, min(len(changes)/changesPerBatch+1, maxBatchCount))
 	for index := range changes {
 		if next := &changes[index]; next.isOfRow() {

@@ -304,9 +304,11 @@ func (f *changeFeed) readRound(ctx context.Context) (*ChangeBatch, error) {
 		}
 	}
 	batch.Cursor, f.lastChangeCount = f.getCursor(), len(batch.Changes)
-	for index := range batch.Changes {
+	for index, part := 0, newFeedPart(batch.Cursor, 0); part != nil && index < len(batch.Changes); index++ {
 		if next := &batch.Changes[index]; next.Kind == ChangeFamilies {
 			next.feedPart = newFeedPart(batch.Cursor, next.SchemaVersion)
+		} else if next.isOfRow() {
+			next.feedPart = part
 		}
 	}
 	return batch, nil

@@ -49,3 +49,30 @@ func TestLaggingPartOfAFeedRevertsNoChangeOfFamilies(t *testing.T) {
 		require.ErrorContains(t, f.applyPart(upper), "has added again")
 	})
 }
+
+func TestPartsOfAFeedAgreeInEveryOrderAndRepetition(t *testing.T) {
+	parts := map[rune]client.Range{'l': {End: []byte("m")}, 'u': {Start: []byte("m")}}
+	for _, order := range []string{"lu", "lul", "llu", "luul"} {
+		checkOrder := func(t *testing.T, f *fixture) {
+			ctx, keys := t.Context(), [][]byte{[]byte("a"), []byte("z")}
+			require.NoError(t, f.client.CreateTable(ctx, client.TableSpec{Name: "copy", Families: []client.Family{{Name: family}}}))
+			for _, name := range []string{"b", "c"} {
+				require.NoError(t, f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: name}}}))
+				for _, key := range keys {
+					f.mutateRow(client.NewMutation(key).Set(name, qualifier, []byte("1")).Set(family, name, []byte("1")))
+					f.mutateRow(client.NewMutation(key).DeleteColumn("b", "other"))
+				}
+			}
+			require.NoError(t, f.table.Alter(ctx, client.TableChange{DropFamilies: []string{"b"}}))
+			for _, name := range order {
+				require.NoError(t, f.applyPart(parts[name]), order)
+			}
+			expected, err := f.table.MultiGet(ctx, keys, nil)
+			require.NoError(t, err)
+			actual, err := f.client.Table("copy").MultiGet(ctx, keys, nil)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual, order)
+		}
+		t.Run(order, func(t *testing.T) { runWithTwoRegions(t, time.Hour, checkOrder) })
+	}
+}

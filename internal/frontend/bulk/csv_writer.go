@@ -78,7 +78,7 @@ func (e *exporter) exportCSV(output io.Writer) error {
 		if strings.ContainsAny(name[:1], delimiters) { // Import would take it for the file's delimiter.
 			escaped = quoteField(name)
 		}
-		indexes[name], header, isAggregate = len(header), append(header, escaped), append(isAggregate, aggregators[family] != client.AggregatorNone)
+		indexes[name], header, isAggregate = len(header), append(header, escaped), append(isAggregate, aggregators[family] != client.AggregatorNone || e.binaryNames[name])
 	}
 	newEncoder := func() *csvEncoder {
 		encoder := &csvEncoder{output: output, indexes: indexes, isAggregate: isAggregate, header: csvHeader{names: parseNames(header)}, record: make([]string, len(header))}

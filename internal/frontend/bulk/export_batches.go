@@ -30,6 +30,8 @@ type exporter struct {
 	ctx      context.Context
 	scanner  tableScanner
 	families []client.Family
+	// binaryNames has the FAMILY:QUALIFIER of each binary column of the schema.
+	binaryNames map[string]bool
 	// typed is nil for an export of stored keys and cells.
 	typed *typedLayout
 }

@@ -84,6 +84,7 @@ func (r *jsonReader) convertLine(line *jsonLine) (client.Row, error) {
 		return client.Row{}, errors.New("every member is an object, as in a table by columns; write one object per row, as pandas does with orient='records'")
 	}
 	if !slices.Equal(line.names, r.mapper.names) {
+		r.mapper.mayOmitColumns = true
 		if err := r.mapper.setNames(line.names); err != nil {
 			return client.Row{}, err
 		}

@@ -57,6 +57,11 @@ func (m *recordMapper) assignTimeParsers(names []string) error {
 		}
 	}
 	hasLocalColumn := slices.ContainsFunc(values, func(value *partValue) bool { return !timeparse.IsUTCName(value.name) })
+	if m.mayOmitColumns && m.schema != nil {
+		hasLocalColumn = hasLocalColumn || slices.ContainsFunc(m.schema.Columns, func(column schema.Column) bool {
+			return column.KeyIndex < 0 && column.Type == schema.TypeTimestamp && !timeparse.IsUTCName(column.Name)
+		})
+	}
 	for _, value := range values {
 		column := timeColumn{value.name, hasLocalColumn && !m.options.ShouldForceTimeZone && timeparse.IsUTCName(value.name)}
 		if value.parserIndex = slices.Index(m.timeColumns, column); value.parserIndex >= 0 {

@@ -38,6 +38,8 @@ type recordMapper struct {
 	timestampTemplate keyTemplate
 	timestamp         int64
 	hasWarnedOfNull   bool
+	// mayOmitColumns is set for JSON, whose records need not have every column of their file.
+	mayOmitColumns bool
 	// timeParsers has an element for each of timeColumns.
 	timeColumns []timeColumn
 	timeParsers []*timeparse.Parser

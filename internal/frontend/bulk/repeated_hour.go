@@ -165,6 +165,8 @@ func mayBeRetransmission(lines []seriesLine) bool {
 type columnDistances struct {
 	// candidates are the distances that every line can have.
 	candidates []int64
+	// firstTimes are those of the lines.
+	firstTimes []int64
 	// These are set if a line in which the column's time is repeated has its first time on that side.
 	isBeforeTransition, isAfterTransition bool
 }
@@ -195,14 +197,32 @@ func measureDistances(lines []seriesLine, transition int64) (columns map[string]
 			if other.isRepeated() {
 				column.isBeforeTransition, column.isAfterTransition = column.isBeforeTransition || first < transition, column.isAfterTransition || first >= transition
 			}
+			column.firstTimes = append(column.firstTimes, first)
 			columns[other.name] = column
+		}
+	}
+	for name, column := range columns {
+		if len(column.candidates) == 1 && !isIntervalLength(column.candidates[0], column.firstTimes) {
+			column.candidates = nil
+			columns[name] = column
 		}
 	}
 	return columns
 }
 
+// isIntervalLength reports whether distance is zero, or is also that between two of at least three
+// firstTimes. Fewer lines, or intervals that do not adjoin, can have one length by chance.
+func isIntervalLength(distance int64, firstTimes []int64) bool {
+	const minLineCount = 3
+	slices.Sort(firstTimes)
+	return distance == 0 || len(firstTimes) >= minLineCount && slices.ContainsFunc(firstTimes, func(first int64) bool {
+		_, isFound := slices.BinarySearch(firstTimes, first+distance)
+		return isFound
+	})
+}
+
 // selectRecord returns an index in line.records. A time other than the first is decided if exactly one
-// distance from the first fits all lines of the series, as the length of an interval does.
+// distance from the first fits all lines of the series, and is the length of adjoining intervals.
 func (r *repeatedHourResolver) selectRecord(line *seriesLine, distances map[string]columnDistances) (recordIndex int, _ error) {
 	if line.occurrence == "" {
 		return 0, fmt.Errorf("local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; "+

@@ -92,7 +92,7 @@ func (s *stager) checkRemainingRows(ctx context.Context, table *client.Table, pa
 			}
 			var cause error
 			if current.LastDeletionTimestamp > begun.Timestamp {
-				cause = fmt.Errorf("since the interrupted run began, the region of the remaining row %.64q may have had a deletion or a restore, which the import would undo", keys.Start)
+				cause = fmt.Errorf("since the interrupted run began, the region of the remaining row %.64q may have had a deletion or a restore, or a change of families, which the import would undo", keys.Start)
 			}
 			if current.ClockRepairMark > begun.ClockRepairMark && current.ClockRepairMark >= begun.Timestamp {
 				cause, begun.needsServerTimestamp = fmt.Errorf("the clock of the region of the remaining row %.64q was set back, so later writes may be older than the import", keys.Start), true

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"testing"
@@ -29,6 +30,9 @@ func TestResumeUndoesNoDeletionOfRemainingRow(t *testing.T) {
 					yield(client.NewMutation(key).DeleteColumn("m", "x"), nil)
 				}
 			}})
+		},
+		"family": func(f fixture, table *client.Table) error {
+			return cmp.Or(table.Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "p"}}}), table.Alter(f.Context(), client.TableChange{DropFamilies: []string{"p"}}))
 		},
 		"restore": func(f fixture, table *client.Table) error {
 			return table.RestoreRange(f.Context(), "before", client.Range{Start: key})

@@ -29,6 +29,12 @@ type typedLayout struct {
 func (e *exporter) planTypedExport(info client.TableInfo) (*typedLayout, error) {
 	selection := &e.Selection
 	tableSchema, err := schema.Decode(info.Attributes[schema.Attribute])
+	e.binaryNames = map[string]bool{}
+	for index := 0; tableSchema != nil && index < len(tableSchema.Columns); index++ {
+		if column := &tableSchema.Columns[index]; column.IsBinary {
+			e.binaryNames[string(column.Cell.Family)+":"+string(column.Cell.Qualifier)] = true
+		}
+	}
 	if e.IsRaw || e.Format != FormatParquet && !e.Format.isDelimited() || selection.MaxVersions > 0 || selection.KeysOnly || !selection.TimeRange.IsUnbounded() {
 		return nil, nil
 	} else if tableSchema == nil {

@@ -93,6 +93,10 @@ func (m *recordMapper) appendTypedValue(buffer []byte, index int, input *field) 
 	if column == nil || (column.IsBinary && input.isEscaped && len(text) == binaryBytes) {
 		return append(buffer, text...), nil
 	}
+	if m.isStoredForm { // Only a binary column is typed there.
+		return nil, fmt.Errorf("the binary column %q is %.64q, expected %d escaped bytes, as export writes them; give the column that name if it has text, or import an earlier release's export without the schema",
+			column.Name, text, binaryBytes)
+	}
 	if column.Type == schema.TypeBigint {
 		text = trimZeroFraction(input)
 	}
@@ -100,29 +104,20 @@ func (m *recordMapper) appendTypedValue(buffer []byte, index int, input *field) 
 		return append(buffer, text...), nil
 	}
 	asText := schema.Column{Type: column.Type}
-	value, fits := asText.DecodeCell([]byte(text))
-	if !fits && column.Type == schema.TypeTimestamp {
-		parsed := &m.cellValues[index]
-		err := parsed.parseTime(strings.TrimSpace(text), time.Microsecond, m.timeParsers[parsed.parserIndex])
-		if !m.isStoredForm || len(input.text) != binaryBytes {
-			if err != nil {
-				return nil, fmt.Errorf("%s %.64q %w", column.Name, text, err)
-			}
-			m.lineTimes = append(m.lineTimes, lineTime{parsed, len(m.result.Cells), column})
-			return buffer, nil
-		}
-		fits = err == nil
-	}
-	switch mayBeBytes := m.isStoredForm && len(input.text) == binaryBytes; {
-	case mayBeBytes && fits:
-		return nil, fmt.Errorf("%.64q may be text, or the %d stored bytes of the binary column %q; give the column that name if it is text, or else export JSON Lines", input.text, binaryBytes, column.Name)
-	case mayBeBytes, fits && !column.IsBinary:
-		return append(buffer, input.text...), nil
-	case !fits:
-		return nil, fmt.Errorf("%s %.64q is not %s", column.Name, text, asText.DescribeCell())
-	default:
+	switch value, fits := asText.DecodeCell([]byte(text)); {
+	case fits && column.IsBinary:
 		return column.AppendCell(buffer, value), nil
+	case fits:
+		return append(buffer, text...), nil
+	case column.Type != schema.TypeTimestamp:
+		return nil, fmt.Errorf("%s %.64q is not %s", column.Name, text, asText.DescribeCell())
 	}
+	parsed := &m.cellValues[index]
+	if err := parsed.parseTime(strings.TrimSpace(text), time.Microsecond, m.timeParsers[parsed.parserIndex]); err != nil {
+		return nil, fmt.Errorf("%s %.64q %w", column.Name, text, err)
+	}
+	m.lineTimes = append(m.lineTimes, lineTime{parsed, len(m.result.Cells), column})
+	return buffer, nil
 }
 
 // checkSeparators refuses a key part that the schema would end earlier than its field.

@@ -111,9 +111,11 @@ func TestTypedNumbersAreExact(t *testing.T) {
 		{"{id}", integers, "id,x\n1,12.00", ImportOptions{}, "1 m:x=12"},
 		{"{id}", integers, "id,x\n1,12.000", ImportOptions{}, "error: expected an integer"},
 		{"{id}", integers, "id;x\n1;12,000\n2;12.000\n3;1.100.200.100", ImportOptions{HasDecimalComma: true}, "1 m:x=12|2 m:x=12000|3 m:x=1100200100"},
-		{"{id}", binary, "key,m:x\n1,00012345", ImportOptions{}, "error: may be text, or the 8 stored bytes"},
+		{"{id}", binary, "key,m:x\n1,00012345", ImportOptions{}, "error: expected 8 escaped bytes"},
 		{"{id}", binary, "key,x\n1,00000065", ImportOptions{}, "1 m:x=\x00\x00\x00\x00\x00\x00\x00A"},
-		{"{id}", binary, "key,m:x\n1,65\n2,abcdefgh", ImportOptions{}, "1 m:x=\x00\x00\x00\x00\x00\x00\x00A|2 m:x=abcdefgh"},
+		{"{id}", binary, "key,m:x\n1,65", ImportOptions{}, "error: expected 8 escaped bytes"},
+		{"{id}", binary, "key,m:x\n1,1.23E+10", ImportOptions{}, "error: expected 8 escaped bytes"},
+		{"{id}", binary, "key,m:x\n1,'@$ffffff", ImportOptions{}, "1 m:x=@$ffffff"},
 	})
 }
 
@@ -124,6 +126,7 @@ func TestTimeCells(t *testing.T) {
 		{"{time:unix}", readings, "time,received_utc\n2026-07-05 12:00,2026-07-05 11:05", london, "1783249200 m:received_utc=2026-07-05T11:05:00Z"},
 		{"{time:unix}", readings, "time_utc,received_utc\n2026-07-05 12:00,2026-07-05 11:05", ImportOptions{TimeZone: "Europe/London", KeyTemplate: "{time_utc:unix}"}, "error: --force-time-zone"},
 		{"{time_utc:unix}", "time_utc timestamptz, shown timestamptz", "time_utc,shown\n2026-07-05 11:00,2026-07-05 12:00", london, "1783249200 m:shown=2026-07-05T11:00:00Z"},
+		{"{time_utc:unix}", "time_utc timestamptz, x bigint, shown timestamptz", `{"time_utc":"2026-07-05 11:00","x":1}`, london, "1783249200 m:x=1"},
 		{"{id}", registers, "id,read_at\n1,1965-01-15\n2,0001-01-01", ImportOptions{TimeZone: "UTC"}, "1 m:read_at=1965-01-15T00:00:00Z|2 m:read_at=0001-01-01T00:00:00Z"},
 		{"{id}", registers, "id,read_at,x\n1,2026-07-05 11:00,5", ImportOptions{TimeZone: "UTC", TimestampColumn: "read_at"}, "1 m:read_at=2026-07-05T11:00:00Z m:x=5 @1783249200000000"},
 		{"{id}", registers, "id,read_at\n1,2026-10-25 01:30", london, "error: occurs twice"},
@@ -157,9 +160,15 @@ func TestIntervalsInRepeatedHourKeepTheirLength(t *testing.T) {
 			}
 		}
 	}
+	const byChance = "start,end\n2026-10-24 22:30,2026-10-24 23:00\n2026-10-24 23:30,2026-10-25 00:00\n2026-10-25 00:45,2026-10-25 01:15\n"
 	const irregular = "start,end\n2026-10-25 00:30,2026-10-25 00:40\n2026-10-25 01:30,2026-10-25 01:05\n2026-10-25 01:10,2026-10-25 01:50\n"
 	checkTypedCases(t, false, []typedCase{
 		{"{start:unix}", "start timestamptz, end timestamptz", irregular, ImportOptions{TimeZone: location.String(), AmbiguousTime: AmbiguousTimeEarlier}, "error: has no constant distance from start"},
+		{"{start:unix}", "start timestamptz, end timestamptz", byChance, ImportOptions{TimeZone: location.String()}, "error: does not show which is meant"},
+		{
+			"{start:unix}", "start timestamptz, end timestamptz", byChance, ImportOptions{TimeZone: location.String(), AmbiguousTime: AmbiguousTimeLater},
+			"1792877400 m:end=2026-10-24T22:00:00Z|1792881000 m:end=2026-10-24T23:00:00Z|1792885500 m:end=2026-10-25T01:15:00Z",
+		},
 	})
 }
 
@@ -198,5 +207,20 @@ func TestTypedExportsImportAgain(t *testing.T) {
 		var output bytes.Buffer
 		require.NoError(f, Export(f.Context(), source, &output, ExportOptions{Format: FormatCSV, Selection: client.Selection{MaxVersions: 1}, Progress: &Progress{}}))
 		require.True(f, strings.HasPrefix(output.String(), "key,m:family,"), output.String())
+	})
+}
+
+func TestRawExportOfPrintableBinaryValueImportsAgain(t *testing.T) {
+	runBulkImports(t, func(f fixture, source *client.Table, _ ImportOptions) {
+		target := f.createTable("target")
+		for _, table := range []*client.Table{source, target} {
+			require.NoError(f, table.SetSchema(f.Context(), client.TableSchema{Key: "{id}", Columns: "id text, x bigint binary in m"}))
+		}
+		f.setCell(source, "k", "m", "x", 1, "00012345")
+		var output bytes.Buffer
+		require.NoError(f, Export(f.Context(), source, &output, ExportOptions{Format: FormatCSV, IsRaw: true, Progress: &Progress{}}))
+		_, err := f.importRows(target, &output)
+		require.NoError(f, err)
+		require.Equal(f, f.formatRows(source), f.formatRows(target))
 	})
 }

@@ -76,6 +76,9 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 		if (len(manifest.Files) == 0 || manifest.SchemaChange != nil || !manifest.Schema.HasTTL()) && regionclock.IsInFuture(getFlushedExpiryTime(manifest), now.ClusterTime) {
 			manifest.ExpiryLimit = now.ClusterTime
 		}
+		if !isExtension(manifest.Schema, schema) { // A dropped family or a lower limit deletes cells.
+			manifest.LastDeletionTimestamp = max(manifest.LastDeletionTimestamp, now.Timestamp)
+		}
 		manifest.Schema = schema
 	}})
 }
