@@ -1,6 +1,6 @@
 # L360: with `--journal-dir`, a start without the data disks dropped the logs
 
-Status: fixed. [Provisional disks](provisional-disks.md) have since replaced this guard.
+Status: fixed. [Provisional disks](provisional-disks.md) cover what this guard missed.
 
 **Found by** a [review of the storage engine](review-of-0.6.0-storage.md), before a release had the flag.
 
@@ -10,6 +10,6 @@ Status: fixed. [Provisional disks](provisional-disks.md) have since replaced thi
 
 **Fix.** A server with a used journal refuses a data directory that has neither `identity.json` nor `files/`.
 
-**Test.** Now `TestNoStartOnOtherDirectoriesLosesAWrite`.
+**Test.** `TestUsedJournalRefusesAnEmptyDataDirectory`.
 
 **Cost.** A server cannot tell a missing mount from a replaced disk, so an operator creates `files/` on the latter.

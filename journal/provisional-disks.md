@@ -21,7 +21,7 @@ The leader accepts the disks when both of these hold:
 1. Nothing awaits the former disks: each of their files has a confirmed copy, and each log that lists them is recovered.
 2. The provisional and the absent servers are on at most two machines. Each later write then has a copy on a disk that is not in doubt.
 
-Otherwise `status` names the servers, and the operator mounts the disks or runs `declare-gone`. [The format](../docs/formats/log.md#disks-and-declarations) has the details. The guard of L360 is deleted, and the other two apply only to [servers of earlier releases](bug-L2360-mixed-releases-without-mounts.md). The probe of [H114](bug-H114-successor-answers-owner-probe.md) stays: it keeps regions from a dead process on any disk.
+Otherwise `status` names the servers, and the operator mounts the disks or runs `declare-gone`. [The format](../docs/formats/log.md#disks-and-declarations) has the details. The guard of L360 was deleted, and came back after [L2362](bug-L2362-rolling-restart-without-mounts.md). The other two apply only to [servers of earlier releases](bug-L2360-mixed-releases-without-mounts.md). The probe of [H114](bug-H114-successor-answers-owner-probe.md) stays: it keeps regions from a dead process on any disk.
 
 ## Options
 

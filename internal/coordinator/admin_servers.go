@@ -90,6 +90,7 @@ func (a *admin) waitUntilRegionsOpen(ctx context.Context, regions []metastore.Re
 
 // validateServerState refuses a state that the other servers cannot support.
 func validateServerState(servers []*pb.Server, server *pb.Server, state pb.Server_State) error {
+	servers = slices.DeleteFunc(slices.Clone(servers), (*pb.Server).IsProvisional)
 	activeCount := placement.CountMachines(servers, func(other *pb.Server) bool {
 		return other.Id != server.Id && other.State == pb.Server_STATE_ACTIVE
 	})

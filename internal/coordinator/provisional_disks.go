@@ -20,9 +20,21 @@ func listProvisionalServers(servers []*pb.Server) []*pb.Server {
 	return slices.DeleteFunc(slices.Clone(servers), func(server *pb.Server) bool { return !server.Live || !server.IsProvisional() })
 }
 
-// acceptDisks accepts the disks of the live provisional servers, if nothing awaits their former ones, and
-// a return to those could not take every copy of a later write.
+// acceptDisks repeats attemptAcceptance while the servers change, because no reconcile pass restarts a running task.
 func (a *admin) acceptDisks(ctx context.Context, _ uint64) error {
+	getServerRevision := func(c clusterView) int64 { return c.serverRevision }
+	for {
+		revision := queryCluster(a.tracker, getServerRevision)
+		err := a.attemptAcceptance(ctx)
+		if err != nil || queryCluster(a.tracker, getServerRevision) == revision || len(listProvisionalServers(a.tracker.directory.ListServers())) == 0 {
+			return err
+		}
+	}
+}
+
+// attemptAcceptance accepts the disks of the live provisional servers, if nothing awaits their former ones, and
+// a return to those could not take every copy of a later write.
+func (a *admin) attemptAcceptance(ctx context.Context) error {
 	// A crashed server is live until its fence, so only an answer shows which disks it has.
 	samples := a.sampler.collectSamples(ctx, 0)
 	servers := a.tracker.directory.ListServers()

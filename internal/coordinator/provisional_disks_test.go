@@ -27,6 +27,11 @@ var (
 	oldDirectories = directories{"/old-data", "/old-journal"}
 )
 
+// isRefused reports whether the directories are swapped, or a used journal is beside an empty data directory.
+func (d directories) isRefused() bool {
+	return d.data == originalDirectories.journal || d.journal == originalDirectories.data || d.data == "/empty-data" && d.journal != "/empty-journal"
+}
+
 // directoryFixture runs four servers with separate journals.
 type directoryFixture struct {
 	*fixture
@@ -42,6 +47,9 @@ func runDirectoryCluster(t *testing.T, test func(*testing.T, *directoryFixture))
 	}
 	runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: configure}, 4, func(t *testing.T, f *fixture) {
 		d.fixture, d.names = f, slices.Sorted(maps.Keys(f.Servers))
+		for _, disk := range f.Disks {
+			require.NoError(t, disk.CreateDirectory("/new-data/files")) // as on a replaced data disk
+		}
 		test(t, d)
 	})
 }
@@ -90,14 +98,14 @@ func (f *fixture) writeProbeRows() (acknowledged []*client.Table) {
 }
 
 func TestNoStartOnOtherDirectoriesLosesAWrite(t *testing.T) {
-	dataPaths := map[string]string{"present": "/data", "missing": "/empty-data", "old": oldDirectories.data, "swapped": "/journal"}
+	dataPaths := map[string]string{"present": "/data", "missing": "/empty-data", "replaced": "/new-data", "old": oldDirectories.data, "swapped": "/journal"}
 	journalPaths := map[string]string{"present": "/journal", "missing": "/empty-journal", "old": oldDirectories.journal, "swapped": "/data"}
 	for dataState, dataPath := range dataPaths {
 		for journalState, journalPath := range journalPaths {
 			for changedCount := 1; changedCount <= 4; changedCount++ {
 				for _, isClean := range []bool{false, true} {
-					if isClean && (dataState == "swapped" || journalState == "swapped") {
-						continue // The refusal does not depend on the contents.
+					if isClean && (directories{dataPath, journalPath}).isRefused() || dataState == "replaced" && journalState != "present" {
+						continue // A refusal does not depend on the contents, and only a used journal tells missing from replaced.
 					}
 					t.Run(fmt.Sprintf("data=%s,journal=%s,changedCount=%d,isClean=%t", dataState, journalState, changedCount, isClean), func(t *testing.T) {
 						runDirectoryCluster(t, func(_ *testing.T, d *directoryFixture) {
@@ -121,11 +129,10 @@ func (d *directoryFixture) checkStartOnDirectories(changedCount int, changed dir
 	d.writeFilesAndLog()
 	d.stopServers(isClean)
 
-	isSwapped := changed.data == originalDirectories.journal || changed.journal == originalDirectories.data
 	refusalCount := d.startServers(changedCount, changed)
 	acknowledged := d.writeProbeRows()
 	switch {
-	case isSwapped:
+	case changed.isRefused():
 		require.Equal(t, changedCount, refusalCount)
 	case changed == originalDirectories || changedCount == 1:
 		require.Len(t, acknowledged, 2)
@@ -202,6 +209,19 @@ func TestNewDisksOfAWholeRackNeedADeclaration(t *testing.T) {
 	})
 }
 
+func TestRemovalCountsNoProvisionalServer(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {
+		names := []string{"server-1", "server-2", "server-3"}
+		for _, name := range names {
+			require.NoError(t, f.StopServer(name))
+		}
+		f.restartOnDisks(names, nil)
+		time.Sleep(5 * time.Second)
+		f.requireProposal(false, names...)
+		require.ErrorContains(t, f.client.RemoveServer(t.Context(), "server-4"), "would leave 2 live machines")
+	})
+}
+
 func TestRegionsAwaitTheDisksOfAnEarlierRelease(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.table.SplitRegion(t.Context(), []byte{0xff, 0xff, 0xff})) // That region has no file.
@@ -246,7 +266,7 @@ func TestLastHolderOfAFileStaysProvisional(t *testing.T) {
 }
 
 func TestRepeatedAcceptanceOfALossCoversNoLaterDisk(t *testing.T) {
-	for name, unmounted := range map[string]directories{"both disks": oldDirectories, "data disk": {"/empty-data", "/journal"}} {
+	for name, unmounted := range map[string]directories{"both disks": oldDirectories, "data disk": {"/new-data", "/journal"}} {
 		t.Run(name, func(t *testing.T) {
 			runDirectoryCluster(t, func(t *testing.T, d *directoryFixture) {
 				d.writeRows("flushed")

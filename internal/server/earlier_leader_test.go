@@ -33,6 +33,7 @@ func TestServerAcceptsItsDisksForAnEarlierLeaderUnlessThreeLackOnlyTheirDataDisk
 				dataDirectory, journalDirectory = "/new-data", test.journalDirectory
 				for _, name := range slices.Sorted(maps.Keys(f.Servers))[:test.changedCount] {
 					f.KillServer(name)
+					require.NoError(t, f.Disks[name].CreateDirectory("/new-data/files"))
 					f.StartServer(name)
 				}
 				time.Sleep(time.Second)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -56,6 +57,11 @@ func (s *Server) checkJournalLocation(expected identity) (isSeparate bool, _ err
 	}
 	if err != nil {
 		return false, fmt.Errorf("--journal-dir needs a data directory that is new, or whose log/ and %s were moved to %s: %w", identityFileName, journalDirectory, err)
+	}
+	// The cluster would accept one such server after the other, as in a rolling restart without the mounts.
+	filesDirectory := filepath.Join(dataDirectory, filesDirectoryName)
+	if _, err := disk.ListDirectory(filesDirectory); stored == nil && errors.Is(err, fs.ErrNotExist) && s.hasJournal(journalDirectory) {
+		return false, fmt.Errorf("--journal-dir %s has a journal, but --data-dir is empty: mount its disk or, if that was replaced, create %s", journalDirectory, filesDirectory)
 	}
 	return stored != nil, nil
 }

@@ -3,6 +3,7 @@ package server_test
 import (
 	"cmp"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,6 +68,31 @@ func TestJournalDirectoryNeedsClusterVersion4(t *testing.T) {
 	runCluster(t, memcluster.Options{ClusterVersion: clusterversion.V3, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
 		f.SpawnServer("added")
 		require.ErrorContains(t, f.AwaitServer("added"), "upgrade finalize")
+	})
+}
+
+// The recovery would flush into the empty mount points, and then delete the logs.
+func TestUsedJournalRefusesAnEmptyDataDirectory(t *testing.T) {
+	dataDirectory := memcluster.DataDirectory
+	configure := func(config *server.Config) { config.JournalDirectory, config.DataDirectory = "/journal", dataDirectory }
+	runCluster(t, memcluster.Options{ServerCount: 3, ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+		names := []string{"server-1", "server-2", "server-3"}
+		expectedRows := f.putRows(3, "unflushed")
+		for _, name := range names {
+			f.KillServer(name)
+		}
+		dataDirectory = "/unmounted"
+		for _, name := range slices.Repeat(names, 2) {
+			f.SpawnServer(name)
+			require.ErrorContains(t, f.AwaitServer(name), "create /unmounted/files")
+			f.KillServer(name)
+		}
+		require.NoError(t, f.Disks[names[0]].CreateDirectory("/unmounted/files"))
+		for _, name := range names {
+			f.StartServer(name)
+			dataDirectory = memcluster.DataDirectory
+		}
+		require.Equal(t, expectedRows, f.scanTable())
 	})
 }
 

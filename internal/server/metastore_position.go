@@ -51,7 +51,12 @@ func (s *Server) guardHistory(ctx context.Context, clusterID uint64) error {
 	}
 	s.history = metastore.NewHistoryGuard(s.metastore.GetKV(), stored.Position)
 	s.metastore = metastore.NewStore(s.history)
-	return s.describeRollback(s.history.Verify(ctx))
+	if err := s.history.Verify(ctx); err != nil {
+		return s.describeRollback(err)
+	}
+	// The file then needs no space when the disk is full. storePositions repeats a failed write.
+	_ = s.writePosition(s.history.GetPosition())
+	return nil
 }
 
 // describeRollback returns err, unless the guard has found a rollback.
@@ -90,7 +95,7 @@ func (s *Server) storePositions(ctx context.Context) {
 }
 
 func (s *Server) writePosition(position metastore.Position) error {
-	content, err := json.Marshal(storedPosition{positionVersion, s.clusterID, position})
+	content, err := json.Marshal(storedPosition{positionVersion, s.clusterIdentity.joined.Load(), position})
 	if err != nil {
 		return err
 	}

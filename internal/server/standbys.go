@@ -90,5 +90,5 @@ func (s *Server) getReplayBytes() int64 {
 
 func (s *Server) lacksFileReplicas() bool {
 	servers := s.directory.ListServers()
-	return placement.CountMachines(servers, func(*pb.Server) bool { return true }) < placement.ReplicaCount || checkSpace(servers) != nil
+	return placement.CountMachines(servers, func(server *pb.Server) bool { return !server.IsProvisional() }) < placement.ReplicaCount || checkSpace(servers) != nil
 }

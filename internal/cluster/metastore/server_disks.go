@@ -7,7 +7,7 @@ import (
 )
 
 // compareDisks sets the fields of registered that depend on the disks of previous. A server
-// is provisional until it returns to its accepted disks, unless an operator has declared those gone.
+// is provisional until it returns to its accepted disks, unless an operator has accepted their loss.
 func compareDisks(registered, previous *pb.Server) {
 	accepted := &pb.DiskSet{JournalDiskId: previous.DiskId, DataDiskId: previous.DataDiskId, Incarnation: previous.Incarnation}
 	if previous.DiskId == registered.DiskId && hasDisks(registered, accepted) {
@@ -16,7 +16,7 @@ func compareDisks(registered, previous *pb.Server) {
 	if previous.IsProvisional() {
 		accepted = previous.FormerDisks
 	}
-	if registered.FormerDisks = nil; !previous.IsGone() && !hasDisks(registered, accepted) {
+	if registered.FormerDisks = nil; !previous.DataLossAccepted && !hasDisks(registered, accepted) {
 		registered.FormerDisks = accepted
 	}
 }

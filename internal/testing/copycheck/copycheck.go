@@ -81,7 +81,7 @@ func (c Checker) CheckRepaired(ctx context.Context) error {
 
 // isFullyReplicated holds for a healthy status, and also despite a warning about clocks or links.
 func isFullyReplicated(status client.Status) bool {
-	return status.Leader != "" && status.LiveServerCount == len(status.Servers) &&
+	return status.Leader != "" && status.LiveServerCount == len(status.Servers) && len(status.Awaited) == 0 &&
 		status.UnavailableRegionCount+status.UnderReplicatedCount+status.RackViolationCount == 0
 }
 
