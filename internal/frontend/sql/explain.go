@@ -170,7 +170,11 @@ func (n *limitNode) explainNode(w *explainer) ([]string, []node) {
 }
 
 func (n *sortNode) explainNode(w *explainer) ([]string, []node) {
-	return []string{"Sort: " + w.describeOrder(n.order)}, []node{n.input}
+	lines := []string{"Sort: " + w.describeOrder(n.order)}
+	if len(n.runKeyIndexes) > 0 {
+		lines = append(lines, "Streams by: "+w.describeList(n.listRunKeys()))
+	}
+	return lines, []node{n.input}
 }
 
 func (n *distinctOnNode) explainNode(w *explainer) ([]string, []node) {
@@ -216,6 +220,7 @@ func (n *lateralNode) explainNode(*explainer) ([]string, []node) {
 func (n *scanNode) explainNode(w *explainer) ([]string, []node) {
 	known := *n
 	known.predicates = nil
+	known.keyFilters = slices.DeleteFunc(slices.Clone(n.keyFilters), func(filter serverPredicate) bool { return !n.suppliesAllSlots(filter.condition) })
 	var lines []string
 	for _, predicate := range n.predicates {
 		if hasSubquery(predicate.condition) || !n.suppliesAllSlots(predicate.condition) {

@@ -141,6 +141,7 @@ func findExpression(expressions []*expression, target *expression) int {
 
 // A builder allocates the slots and expressions of one statement.
 type builder struct {
+	planSummary
 	context   *value.Context
 	slotCount int
 	// byteCount estimates the memory of the plan.

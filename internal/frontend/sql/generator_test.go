@@ -26,6 +26,7 @@ var queryGrammar = map[string]string{
 		`SELECT * FROM readings r WHERE meter_id = {meter} AND {filter} ORDER BY time {direction} {limit} | ` +
 		`SELECT * FROM events r WHERE {eventFilter} ORDER BY kind {direction}, meter_id {direction}, time {direction} {limit} | ` +
 		`SELECT DISTINCT ON (kind, meter_id) * FROM events r WHERE {eventFilter} ORDER BY kind, meter_id, time {direction} | ` +
+		`SELECT * FROM readings r WHERE {keyList} ORDER BY {keyOrder} {limit} | SELECT DISTINCT ON (meter_id) * FROM readings r WHERE {filter} ORDER BY meter_id {direction}, {column} {direction}, time | ` +
 		`SELECT * FROM feeders WHERE feeder_id {comparison} {meter} ORDER BY 1 {direction} {limit}`,
 	"groupQuery": `SELECT {aggregate}, {aggregate} FROM readings r WHERE {filter} | SELECT {key}, {aggregate}, {aggregate} FROM readings r WHERE {filter} GROUP BY 1 | ` +
 		`SELECT {key}, {key}, {aggregate} FROM readings r WHERE {filter} GROUP BY 1, 2 HAVING {having} ORDER BY 2 {direction}, 1 {limit} | ` +
@@ -43,6 +44,10 @@ var queryGrammar = map[string]string{
 		`SELECT e.kind, {simpleAggregate} FROM readings r {joinType} events e ON e.meter_id = r.meter_id AND {eventJoin} WHERE {filter} GROUP BY 1`,
 	"windowQuery": `SELECT meter_id, time, {window}, {window} FROM readings r WHERE {filter} | ` +
 		`SELECT * FROM (SELECT meter_id, time, quality, {window} AS w FROM readings r) r WHERE {keyFilter} AND quality <> 'e' | ` +
+		`SELECT meter_id, time, {meterWindow}, {meterWindow} FROM readings r WHERE {filter} ORDER BY {keyOrder} {limit} | ` +
+		`SELECT meter_id, sum(a), max(b) FROM (SELECT r.meter_id, {meterWindow} AS a, {meterWindow} AS b FROM {meterSource} WHERE {filter}) s GROUP BY 1 ORDER BY 1 {direction} | ` +
+		`SELECT meter_id, d, rank() OVER (PARTITION BY meter_id ORDER BY n {direction}) FROM (SELECT meter_id, {date0} AS d, count(*) AS n FROM readings r WHERE {filter} GROUP BY 1, 2) s ORDER BY 1, 2 {direction} | ` +
+		`SELECT kind, meter_id, count(*) OVER (PARTITION BY meter_id, kind ORDER BY time {direction}), rank() OVER (PARTITION BY kind ORDER BY note) FROM events r WHERE {eventFilter} | ` +
 		`SELECT {key}, sum(sum(kwh)) OVER (ORDER BY count(*)), rank() OVER (ORDER BY max(pulses) {direction}) FROM readings r WHERE {filter} GROUP BY 1`,
 	"nestedQuery": `SELECT k, count(*), sum(kwh) FROM (SELECT *, {key} AS k FROM readings r WHERE {filter}) r WHERE {filter} GROUP BY 1 | ` +
 		`WITH a AS (SELECT r.meter_id, r.time, count(*) AS n FROM readings r WHERE {filter} GROUP BY 1, 2) SELECT count(*), sum(n) FROM a r WHERE {keyFilter} | ` +
@@ -115,6 +120,12 @@ var queryGrammar = map[string]string{
 	"fraction": `0 | 0.5 | 0.95 | 0.333 | 1`,
 	"window": `{ranking} OVER ({partition} ORDER BY {exact} {direction}) | {positional} OVER ({partition} ORDER BY time {direction}, meter_id {rowFrame}) | ` +
 		`{simpleAggregate} OVER ({partition} ORDER BY time, meter_id {rowFrame}) | {simpleAggregate} OVER ({partition}) | {simpleAggregate} OVER ({partition} ORDER BY {rangeFrame})`,
+	"meterWindow": `rank() OVER (PARTITION BY r.meter_id ORDER BY {column} {direction}) | sum(r.pulses) OVER (PARTITION BY {date0}, r.meter_id) | count(r.kwh) OVER (PARTITION BY r.meter_id ORDER BY r.time) | ` +
+		`rank() OVER (PARTITION BY r.quality ORDER BY r.time)`,
+	"meterSource": `readings r | {join} | readings r {joinType} meters m ON m.feeder_id = r.meter_id % 5`,
+	"keyList":     `{keyTerm} OR {keyTerm} | ({keyTerm} OR {keyTerm} OR {keyTerm}) AND {filter} | ({keyTerm} OR {keyTerm}) AND ({keyTerm} OR {keyTerm}) | (r.meter_id, r.time) {inequality} ({meter}, {instant})`,
+	"keyTerm": `r.meter_id {comparison} {meterBound} | r.meter_id BETWEEN {meter} AND {meterBound} | r.meter_id = {meter} AND {filter} | r.meter_id IN ({meter}, {meter}) AND r.time {inequality} {instant} | ` +
+		`r.meter_id = {meter} AND length(r.quality) = 1 | r.meter_id < 11 AND (r.meter_id = {meter} OR r.meter_id > {meterBound})`,
 	"ranking":    `rank() | dense_rank() | percent_rank() | cume_dist()`,
 	"positional": `row_number() | ntile(7) | lag(kwh) | lead(time, 2) | lag(pulses, -1, 0) | lag(kwh, 1, 0) | first_value(kwh) | last_value(quality) | nth_value(volts, 2)`,
 	"partition":  ` | PARTITION BY meter_id | PARTITION BY quality, meter_id | PARTITION BY {date0}`,

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -25,6 +26,11 @@ func (s *Session) NewChargedContext(ctx context.Context) value.Context {
 	charged := s.NewContext(ctx)
 	charged.Memory = &memoryBudget{options: &s.options}
 	return charged
+}
+
+// newPlanBudget does not apply StatementMemoryBytes, which is for rows.
+func (s *Session) newPlanBudget() *memoryBudget {
+	return &memoryBudget{options: &SessionOptions{StatementMemoryBytes: math.MaxInt64, ReserveMemory: s.options.ReserveMemory}}
 }
 
 func (m *memoryBudget) ReserveBytes(byteCount int) { m.reserveBytes(byteCount) }

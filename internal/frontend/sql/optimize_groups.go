@@ -150,7 +150,7 @@ func (p *groupPlanner) rewriteCall(original *aggregateCall) *aggregateCall {
 	// and would not keep a computed argument from failing on the other rows.
 	var filter *serverPredicate
 	if call.filter != nil && (column >= 0 || !call.arguments[0].readsAny(p.scan.columnSlots) && !p.isNullable) && p.scan.suppliesAllSlots(call.filter) {
-		filter = p.scan.compilePredicate(call.filter, p.termBudget/2)
+		filter = p.compilePredicate(p.scan, call.filter, p.termBudget/2, true)
 	}
 	if filter != nil {
 		call.filter = nil

@@ -34,7 +34,15 @@ func (n *joinNode) pushConditions(b *builder, conditions []*expression) node {
 	n.extractKeys(slots)
 	derived := [2][]*expression{n.deriveConditions(b, 0, pushed[1]), n.deriveConditions(b, 1, pushed[0])}
 	estimateSide := func(side int) float64 { return estimateRowCount(n.inputs[side]) / float64(1+len(pushed[side])) }
-	if estimateSide(probeSide) < estimateSide(buildSide) {
+	isSwapped := estimateSide(probeSide) < estimateSide(buildSide)
+	canLookUp := func(side int) bool {
+		scan := findScan(n.inputs[side])
+		return scan != nil && !n.isPreserved[side] && len(n.keys[side]) > 0 && isEqual(n.keys[side][0], scan.getKeyColumn(0))
+	}
+	if b.savesMemory && canLookUp(probeSide) != canLookUp(buildSide) {
+		isSwapped = canLookUp(buildSide)
+	}
+	if isSwapped {
 		slices.Reverse(n.inputs[:])
 		slices.Reverse(n.isPreserved[:])
 		slices.Reverse(n.keys[:])
@@ -55,6 +63,9 @@ func (n *joinNode) pushConditions(b *builder, conditions []*expression) node {
 	build := findScan(n.inputs[buildSide])
 	n.isBatched = n.hasKeyRanges() && build != nil && len(build.schema.KeyParts) == 1 && build.schema.KeyParts[0].IsOrdered && !build.isReverse &&
 		isEqual(n.keys[buildSide][0], build.getKeyColumn(0))
+	if n.isLookup = b.savesMemory && !n.isBatched && n.hasKeyRanges(); n.isLookup || b.savesMemory && n.isBatched {
+		b.hasSavedMemory = true
+	}
 	return newFilter(n, conditions)
 }
 

@@ -56,6 +56,11 @@ func provideOrder(plan node, order sortOrder) bool {
 	switch n := plan.(type) {
 	case *filterNode:
 		return provideOrder(n.input, order)
+	case *windowNode:
+		return provideOrder(n.input, order)
+	case *sortNode:
+		runKeys := n.listRunKeys()
+		return !slices.ContainsFunc(order.expressions, func(key *expression) bool { return findExpression(runKeys, key) < 0 }) && provideOrder(n.input, order)
 	case *scanNode:
 		isReverse, isKeyOrder := n.findKeyDirection(order, n.listFixedColumns())
 		if isKeyOrder {
@@ -79,7 +84,7 @@ func (n *sortNode) pushLimit() {
 		input = join.inputs[probeSide]
 	}
 	scan, isScan := input.(*scanNode)
-	if !isScan || n.limit.count == nil || scan.disablesPushdown || scan.prefixPartCount > 0 || scan.groups != nil || len(n.order.expressions) > aggregate.MaxSortKeyCount {
+	if !isScan || n.limit.count == nil || len(n.runKeyIndexes) > 0 || scan.disablesPushdown || scan.prefixPartCount > 0 || scan.groups != nil || len(n.order.expressions) > aggregate.MaxSortKeyCount {
 		return
 	}
 	var keys []aggregate.SortKey
@@ -91,40 +96,54 @@ func (n *sortNode) pushLimit() {
 	scan.sortKeys, scan.limit = keys, n.limit
 }
 
-// findRunKeys finds the keys that are a prefix of a scan's row key. Rows come in key order, and partial
-// groups in that of their first rows. An outer join adds its rows, which have NULL in them, at the end.
-func (n *aggregateNode) findRunKeys() {
-	for input := n.input; ; {
-		switch step := input.(type) {
-		case *filterNode:
-			input = step.input
-		case *joinNode:
-			if input = step.inputs[probeSide]; step.classScan != nil {
-				return
+// findRunKeys returns the indexes of the keys whose equal values are adjacent in plan's rows, because they are a prefix of a
+// scan's row key. The first ascendingCount of them also ascend. Rows come in key order, and partial groups in that of their
+// first rows. An outer join adds its rows, which have NULL in them, at the end.
+func findRunKeys(plan node, keys []*expression) (indexes []int, ascendingCount int) {
+	switch n := plan.(type) {
+	case *filterNode:
+		return findRunKeys(n.input, keys)
+	case *windowNode:
+		return findRunKeys(n.input, keys)
+	case *sortNode:
+		indexes, ascendingCount = findRunKeys(n.input, keys)
+		runKeys := n.listRunKeys()
+		if count := slices.IndexFunc(indexes, func(index int) bool { return findExpression(runKeys, keys[index]) < 0 }); count >= 0 {
+			return indexes[:count], min(count, ascendingCount)
+		}
+	case *aggregateNode:
+		for _, runKeyIndex := range n.runKeyIndexes {
+			index := findExpression(keys, n.keyOutputs[runKeyIndex])
+			if index < 0 {
+				break
 			}
-			// The rows of one build row are adjacent. Those without a match end each batch, and would repeat NULL in the scan's keys.
-			if step.isBatched && findExpression(n.keys, step.keys[buildSide][0]) >= 0 {
-				n.runKeyIndexes = []int{findExpression(n.keys, step.keys[buildSide][0])}
-			}
-			if n.runKeyIndexes != nil || step.isBatched && step.isPreserved[buildSide] {
-				return
-			}
-		case *scanNode:
-			fixed, isAscending := step.listFixedColumns(), !step.isReverse
-			for partIndex, part := range step.schema.KeyParts {
-				if index := findExpression(n.keys, step.getKeyColumn(partIndex)); index >= 0 && !step.disablesPushdown {
-					if n.runKeyIndexes, isAscending = append(n.runKeyIndexes, index), isAscending && part.IsOrdered; isAscending {
-						n.ascendingKeyCount++
-					}
-				} else if findExpression(fixed, step.getKeyColumn(partIndex)) < 0 {
-					break
+			indexes = append(indexes, index)
+		}
+		ascendingCount = min(len(indexes), n.ascendingKeyCount)
+	case *joinNode:
+		if n.classScan != nil || n.isLookup {
+			return nil, 0
+		}
+		// The rows of one build row are adjacent. Those without a match end each batch, and would repeat NULL in the scan's keys.
+		if n.isBatched && findExpression(keys, n.keys[buildSide][0]) >= 0 {
+			return []int{findExpression(keys, n.keys[buildSide][0])}, 0
+		}
+		if !n.isBatched || !n.isPreserved[buildSide] {
+			return findRunKeys(n.inputs[probeSide], keys)
+		}
+	case *scanNode:
+		fixed, isAscending := n.listFixedColumns(), !n.isReverse
+		for partIndex, part := range n.schema.KeyParts {
+			if index := findExpression(keys, n.getKeyColumn(partIndex)); index >= 0 && !n.disablesPushdown {
+				if indexes, isAscending = append(indexes, index), isAscending && part.IsOrdered; isAscending {
+					ascendingCount++
 				}
+			} else if findExpression(fixed, n.getKeyColumn(partIndex)) < 0 {
+				break
 			}
-			return
-		default:
-			return
 		}
 	}
+	return indexes, ascendingCount
 }
 
 // keepFirstOfEach has the servers drop rows that are not the first in order among those with

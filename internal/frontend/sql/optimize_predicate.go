@@ -25,8 +25,8 @@ var serverOperators = map[string][2]aggregate.Operator{
 const maxListLength = 1000
 
 // compilePredicate returns nil if the servers cannot evaluate condition, or if its terms exceed termBudget.
-func (n *scanNode) compilePredicate(condition *expression, termBudget int) *serverPredicate {
-	compiler := predicateCompiler{scan: n, slots: n.columnSlots, termBudget: termBudget}
+func (b *builder) compilePredicate(n *scanNode, condition *expression, termBudget int, isAggregateFilter bool) *serverPredicate {
+	compiler := predicateCompiler{builder: b, scan: n, slots: n.columnSlots, termBudget: termBudget, isNested: isAggregateFilter}
 	build := compiler.compileCondition(condition, 2)
 	if build == nil || n.disablesPushdown {
 		return nil
@@ -34,11 +34,46 @@ func (n *scanNode) compilePredicate(condition *expression, termBudget int) *serv
 	return &serverPredicate{condition, build, termBudget - compiler.termBudget}
 }
 
+// compileKeyFilter returns a condition on key parts that condition implies, or nil. It only yields key ranges.
+func (b *builder) compileKeyFilter(n *scanNode, condition *expression) func(*execution) aggregate.Predicate {
+	b.countWork(1)
+	if condition.operation != andOperation && condition.operation != orOperation || condition.isConstant {
+		isKeyPart := func(e *expression) bool {
+			return n.findColumn(e) >= 0 && n.schema.Columns[n.findColumn(e)].KeyIndex >= 0
+		}
+		if !condition.isComparison() && condition.operation != inOperation || !slices.ContainsFunc(condition.arguments, isKeyPart) || hasSubquery(condition) {
+			return nil
+		}
+		return (&predicateCompiler{scan: n, slots: n.columnSlots, termBudget: aggregate.MaxTermCount}).compileCondition(condition, 0)
+	}
+	var children []func(*execution) aggregate.Predicate
+	for _, argument := range condition.arguments {
+		if child := b.compileKeyFilter(n, argument); child != nil {
+			children = append(children, child)
+		} else if condition.operation == orOperation {
+			return nil
+		}
+	}
+	if children == nil {
+		return nil
+	}
+	return combineBuilds(condition.operation, children)
+}
+
+func combineBuilds(combination operation, children []func(*execution) aggregate.Predicate) func(*execution) aggregate.Predicate {
+	operator := map[operation]aggregate.Operator{andOperation: aggregate.OperatorAnd, orOperation: aggregate.OperatorOr, notOperation: aggregate.OperatorNot}[combination]
+	return func(x *execution) aggregate.Predicate {
+		return combinePredicates(operator, mapSlice(children, func(build func(*execution) aggregate.Predicate) aggregate.Predicate { return build(x) }))
+	}
+}
+
 type predicateCompiler struct {
+	// builder is nil for a predicate that is not sent to the servers.
+	*builder
 	scan       *scanNode
 	slots      slotSet
 	termBudget int
-	// isNested is set below AND, OR or NOT.
+	// isNested is set below AND, OR or NOT, and in an aggregate's FILTER. No key ranges are derived from there.
 	isNested bool
 }
 
@@ -57,7 +92,6 @@ func (c *predicateCompiler) compileCondition(e *expression, depth int) func(*exe
 			return aggregate.Predicate{Operator: aggregate.OperatorOr}
 		}
 	case e.operation == andOperation || e.operation == orOperation || e.operation == notOperation:
-		operator := map[operation]aggregate.Operator{andOperation: aggregate.OperatorAnd, orOperation: aggregate.OperatorOr, notOperation: aggregate.OperatorNot}[e.operation]
 		c.isNested = true
 		var children []func(*execution) aggregate.Predicate
 		for _, argument := range e.arguments {
@@ -65,9 +99,7 @@ func (c *predicateCompiler) compileCondition(e *expression, depth int) func(*exe
 				return nil
 			}
 		}
-		return func(x *execution) aggregate.Predicate {
-			return combinePredicates(operator, mapSlice(children, func(build func(*execution) aggregate.Predicate) aggregate.Predicate { return build(x) }))
-		}
+		return combineBuilds(e.operation, children)
 	case e.operation == slotOperation:
 		return c.compileComparison(aggregate.OperatorEqual, e, newLiteral(value.Boolean, value.NewBoolean(true)))
 	case e.operation == isNullOperation:
@@ -87,8 +119,17 @@ func (c *predicateCompiler) compileComparison(operator aggregate.Operator, left,
 	if operand == nil || right.readsAny(c.slots) || left.resultType == value.Float8 && operand.storedType != schema.TypeDouble {
 		return nil
 	}
-	if operator == aggregate.OperatorIn && (hasSubquery(right) || right.size > maxListLength) && (!c.scan.isFirstKeyPart(operand.Operand) || c.isNested) {
-		return nil
+	isList, isText := operator == aggregate.OperatorIn, operand.storedType == schema.TypeText || operand.storedType == schema.TypeBytea
+	if c.builder != nil && (isList || isText) && (c.isNested || !c.scan.isFirstKeyPart(operand.Operand) || !isList && operator != aggregate.OperatorEqual) {
+		if isList && (hasSubquery(right) || right.size > maxListLength) {
+			return nil
+		}
+		if right.isConstant && !hasSubquery(right) {
+			if c.keepsConstantsLocal {
+				return nil
+			}
+			c.sentConstants = append(c.sentConstants, right)
+		}
 	}
 	return func(x *execution) aggregate.Predicate {
 		predicate, constant := aggregate.Predicate{Operator: operator, Operand: operand.buildOperand(x)}, x.evaluate(right)

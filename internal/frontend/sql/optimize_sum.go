@@ -100,7 +100,7 @@ func (p *groupPlanner) splitCase(e *expression, filter *serverPredicate, buildTe
 			if !result.isLiteral && p.scan.compileOperand(result) == nil && result.operation != slotOperation {
 				return nil
 			}
-			results, filters = append(results, result), append(filters, p.scan.compilePredicate(p.newCondition(andOperation, conditions...), p.termBudget/maxSplitBranchCount))
+			results, filters = append(results, result), append(filters, p.compilePredicate(p.scan, p.newCondition(andOperation, conditions...), p.termBudget/maxSplitBranchCount, true))
 		}
 	}
 	if len(results) == 0 || slices.Contains(filters, nil) {

@@ -219,7 +219,7 @@ func (n *aggregateNode) pushConditions(b *builder, conditions []*expression) nod
 	}
 	n.input = n.input.pushConditions(b, b.substituteExpressions(pushed, n.keyOutputs, n.keys))
 	n.pushPartialGroups(b)
-	n.findRunKeys()
+	n.runKeyIndexes, n.ascendingKeyCount = findRunKeys(n.input, n.keys)
 	return newFilter(n, kept)
 }
 

@@ -30,6 +30,8 @@ type joinNode struct {
 	// isBatched says that both sides are scans, and that the first key is the build side's row key and a range of the
 	// probe side. The build rows are then joined in batches, each of which reads its own part of the probe side.
 	isBatched bool
+	// isLookup joins any build side in batches, each of which reads the probe side's key ranges. Its rows have no order.
+	isLookup bool
 	// limit is that of the consumer. The first batch has at most twice its rows, and each further one grows by batchGrowthFactor.
 	limit rowLimit
 }
@@ -58,11 +60,12 @@ func (n *joinNode) emitRows(x *execution, emit func() bool) bool {
 			row.nextIndex, firstIndexes[string(key)] = firstIndexes[string(key)], len(rows)
 			memory.addBytes(rowOverheadBytes + len(key))
 		}
-		if rows = append(doubleIfFull(rows, 1), row); !n.isBatched ||
+		if rows = append(doubleIfFull(rows, 1), row); !n.isBatched && !n.isLookup ||
 			int64(len(rows)/2) < batchRowCount && int64(memory.byteCount) < x.memory.options.StatementMemoryBytes/batchMemoryDivisor {
 			return true
 		}
 		isComplete := n.emitMatches(x, rows, firstIndexes, &memory, emit)
+		x.restoreRow(row.values, n.carriedSlots[buildSide]) // A join in the build side may still need its row.
 		rows, batchRowCount = rows[:1], max(batchRowCount, int64(len(rows)/2*batchGrowthFactor))
 		clear(firstIndexes)
 		memory.releaseAll()

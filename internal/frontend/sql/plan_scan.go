@@ -18,6 +18,8 @@ type scanNode struct {
 	columnSlots slotSet
 	formulas    []serverFormula
 	predicates  []serverPredicate
+	// keyFilters narrow the key ranges by disjunctions, which predicates or a later node still evaluate.
+	keyFilters []serverPredicate
 	// selectedColumns are indexes in columns.
 	selectedColumns      []int
 	isOrdered, isReverse bool
@@ -46,6 +48,9 @@ type serverAggregate struct {
 // buildSelect leaves out the group key that is stored in omittedKey, which may be nil.
 func (n *scanNode) buildSelect(x *execution, omittedKey *expression) *aggregate.Select {
 	query := &aggregate.Select{Schema: n.schema, Formulas: n.buildFormulas(x), Filter: n.buildFilter(x, omittedKey != nil || n.sortKeys != nil)}
+	if len(n.keyFilters) > 0 {
+		query.KeyFilter = new(combinePredicates(aggregate.OperatorAnd, mapSlice(n.keyFilters, func(filter serverPredicate) aggregate.Predicate { return filter.build(x) })))
+	}
 	if n.groups == nil {
 		query.Columns, query.IsReverse = n.selectedColumns, n.isReverse
 		if _, end := n.limit.evaluateBounds(x); n.sortKeys == nil && end < math.MaxInt32 {
@@ -138,7 +143,12 @@ func (n *scanNode) pushConditions(b *builder, conditions []*expression) node {
 		termBudget -= predicate.termCount
 	}
 	_, kept := partitionConditions(conditions, func(condition *expression) bool {
-		predicate := n.compilePredicate(condition, termBudget)
+		if condition.operation == orOperation && !n.disablesPushdown {
+			if build := b.compileKeyFilter(n, condition); build != nil {
+				n.keyFilters = append(n.keyFilters, serverPredicate{condition: condition, build: build})
+			}
+		}
+		predicate := b.compilePredicate(n, condition, termBudget, false)
 		if predicate != nil {
 			n.predicates, termBudget = append(n.predicates, *predicate), termBudget-predicate.termCount
 		}

@@ -156,6 +156,8 @@ type sortNode struct {
 	// limit is that of the consumer. Rows beyond it are dropped while the input is read.
 	limit        rowLimit
 	carriedSlots []int
+	// runKeyIndexes are keys of order whose equal values are adjacent in the input. Each such run is sorted by itself.
+	runKeyIndexes []int
 }
 
 func newSort(input node, order sortOrder) node {
@@ -165,9 +167,44 @@ func newSort(input node, order sortOrder) node {
 	return &sortNode{input: input, order: order}
 }
 
+func (n *sortNode) listRunKeys() []*expression {
+	return mapSlice(n.runKeyIndexes, func(index int) *expression { return n.order.expressions[index] })
+}
+
+func (n *sortNode) emitSorted(x *execution, rows [][]value.Value, emit func() bool) bool {
+	x.sortRows(n.order.directions, rows)
+	for _, row := range rows {
+		if x.restoreRow(row, n.carriedSlots); !emit() {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *sortNode) emitRuns(x *execution, memory *memoryAccount, emit func() bool) bool {
+	var rows [][]value.Value
+	return n.input.emitRows(x, func() bool {
+		row := x.saveRow(n.order.expressions, n.carriedSlots)
+		if len(rows) > 0 && slices.ContainsFunc(n.runKeyIndexes, func(index int) bool { return value.Compare(rows[0][index], row[index]) != 0 }) {
+			if !n.emitSorted(x, rows, emit) {
+				return false
+			}
+			x.restoreRow(row, n.carriedSlots) // A join below may still need its row.
+			clear(rows)
+			rows = rows[:0]
+			memory.releaseAll()
+		}
+		rows = append(doubleIfFull(rows, 1), memory.addRow(row))
+		return true
+	}) && n.emitSorted(x, rows, emit)
+}
+
 func (n *sortNode) emitRows(x *execution, emit func() bool) bool {
 	memory := memoryAccount{budget: x.memory}
 	defer memory.releaseAll()
+	if len(n.runKeyIndexes) > 0 {
+		return n.emitRuns(x, &memory, emit)
+	}
 	_, keptCount := n.limit.evaluateBounds(x)
 	var rows [][]value.Value
 	var keys, lastKept []value.Value
@@ -187,13 +224,7 @@ func (n *sortNode) emitRows(x *execution, emit func() bool) bool {
 		}
 		return true
 	})
-	x.sortRows(n.order.directions, rows)
-	for _, row := range rows {
-		if x.restoreRow(row, n.carriedSlots); !emit() {
-			return false
-		}
-	}
-	return true
+	return n.emitSorted(x, rows, emit)
 }
 
 func (n *sortNode) listSlots() slotSet { return n.input.listSlots() }
@@ -202,6 +233,10 @@ func (n *sortNode) pushConditions(b *builder, conditions []*expression) node {
 	n.input = n.input.pushConditions(b, conditions)
 	if provideOrder(n.input, n.order) {
 		return n.input
+	}
+	// Fixing the scan's direction can keep the servers from omitting rows, so the usual plan does not.
+	for count := 1; b.savesMemory && count < len(n.order.expressions) && provideOrder(n.input, sortOrder{n.order.expressions[:count], n.order.directions[:count]}); count++ {
+		n.runKeyIndexes, b.hasSavedMemory = append(n.runKeyIndexes, count-1), true
 	}
 	return n
 }

@@ -269,7 +269,12 @@ func (n *windowNode) listSlots() slotSet {
 
 func (n *windowNode) pushConditions(b *builder, conditions []*expression) node {
 	pushed, kept := b.splitKeyConditions(conditions, n.order.expressions[:n.partitionKeyCount], n.listSlots())
-	n.input = newSort(n.input, n.order).pushConditions(b, pushed)
+	ownSort := newSort(n.input, n.order)
+	n.input = ownSort.pushConditions(b, pushed)
+	// Partitions need only be adjacent.
+	if sorted, isSort := n.input.(*sortNode); isSort && sorted == ownSort && n.partitionKeyCount > 0 {
+		sorted.runKeyIndexes, _ = findRunKeys(sorted.input, n.order.expressions[:n.partitionKeyCount])
+	}
 	return newFilter(n, kept)
 }
 

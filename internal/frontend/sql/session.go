@@ -64,6 +64,8 @@ type Session struct {
 	isExplicit, hasFailed bool
 	// disablesPushdown has scans return all rows and columns. Tests compare the two modes.
 	disablesPushdown bool
+	// firstPlanOptions are those of a statement's usual plan. Only tests set them.
+	firstPlanOptions planOptions
 }
 
 // sessionState holds the settings with SET LOCAL and without it.

@@ -1,10 +1,10 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 
@@ -30,6 +30,7 @@ type Statement struct {
 }
 
 type boundQuery struct {
+	planSummary
 	plan                          node
 	outputs, parameters, literals []*expression
 	tables                        []table
@@ -42,17 +43,24 @@ func (s *Session) Prepare(ctx context.Context, parsed ParsedStatement, parameter
 	s.CheckTransaction(parsed.Tree)
 	statement, err = s.tryCachedSchemas(ctx, parsed.Tree, parameterTypes)
 	if failure, isFailure := errors.AsType[*value.Error](err); isFailure && failure.Cause == nil && failure.Code != value.StatementTooComplex {
-		return s.bindStatement(ctx, parsed.Tree, parameterTypes, true), nil // A column may be newer than the cache.
+		return s.bindStatement(ctx, parsed.Tree, parameterTypes, bindOptions{reloadsSchemas: true}), nil // A column may be newer than the cache.
 	}
 	return statement, err
 }
 
 func (s *Session) tryCachedSchemas(ctx context.Context, tree ast.Node, parameterTypes []*value.Type) (_ *Statement, err error) {
 	defer value.RecoverError(&err)
-	return s.bindStatement(ctx, tree, parameterTypes, false), nil
+	return s.bindStatement(ctx, tree, parameterTypes, bindOptions{}), nil
 }
 
-func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTypes []*value.Type, reloadsSchemas bool) *Statement {
+type bindOptions struct {
+	planOptions
+	reloadsSchemas bool
+	// tables, if set, are those of an earlier plan of the statement.
+	tables []table
+}
+
+func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTypes []*value.Type, options bindOptions) *Statement {
 	statement := &Statement{session: s, tree: tree}
 	switch command := tree.(type) {
 	case *ast.VariableSetStmt, *ast.TransactionStmt:
@@ -65,10 +73,10 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 		tree = command.Query
 	}
 	context := s.NewContext(ctx)
-	// StatementMemoryBytes is for rows, and does not limit the plan.
-	context.Memory = &memoryBudget{options: &SessionOptions{StatementMemoryBytes: math.MaxInt64, ReserveMemory: s.options.ReserveMemory}}
+	context.Memory = s.newPlanBudget()
 	defer context.Memory.ReleaseAll()
-	b := &binder{builder: builder{context: &context}, session: s, reloadsSchemas: reloadsSchemas, rowKeys: map[int][]*expression{}}
+	options.planOptions = cmp.Or(options.planOptions, s.firstPlanOptions)
+	b := &binder{builder: builder{context: &context, planSummary: planSummary{planOptions: options.planOptions}}, session: s, reloadsSchemas: options.reloadsSchemas, tables: options.tables, rowKeys: map[int][]*expression{}}
 	for index, declared := range parameterTypes {
 		if parameter := b.bindParameter(index + 1); declared != nil {
 			b.castTo(parameter, declared)
@@ -78,7 +86,7 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	outputs := query.getExpressions()
 	plan := b.optimizePlan(query.plan, outputs...)
 	statement.ParameterTypes, statement.readsSettings, statement.expandsStar = getTypes(mapSlice(b.parameters, requireTyped)), b.readsSettings, b.expandsStar
-	statement.query = &boundQuery{plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount, byteCount: b.byteCount}
+	statement.query = &boundQuery{planSummary: b.planSummary, plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount, byteCount: b.byteCount}
 	if statement.Columns = describeColumns(query.columns); tree != statement.tree {
 		statement.Columns = []Column{{"QUERY PLAN", value.Text}}
 	}
@@ -158,7 +166,7 @@ func (s *Statement) followSchemas(ctx context.Context, mustReload bool) (hasChan
 	if !slices.ContainsFunc(s.query.tables, func(t table) bool { return t.hasChanged(ctx, mustReload) }) {
 		return false
 	}
-	rebound := s.session.bindStatement(ctx, s.tree, s.ParameterTypes, true)
+	rebound := s.session.bindStatement(ctx, s.tree, s.ParameterTypes, bindOptions{reloadsSchemas: true})
 	if !slices.Equal(rebound.Columns, s.Columns) && (s.AcceptColumns == nil || !s.AcceptColumns(rebound.Columns)) {
 		panic(&value.Error{Code: value.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery"})
 	}
@@ -177,13 +185,12 @@ func (s *Statement) ReloadColumns(ctx context.Context) (err error) {
 
 var errStaleTable = errors.New("the statement was planned for an earlier schema or table")
 
-// executeQuery with checksTables fails with errStaleTable before its first row, if a table that it has not scanned yet has changed.
-func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, checksTables bool, emitRow func([]value.Value)) (tag string, err error) {
+// executePlan with checksTables fails with errStaleTable before its first row, if a table that it has not scanned yet has changed.
+func (s *Statement) executePlan(ctx context.Context, query *boundQuery, parameters []value.Value, checksTables bool, emitRow func([]value.Value)) (tag string, err error) {
 	defer value.RecoverError(&err)
 	if len(parameters) != len(s.ParameterTypes) {
 		panic(value.Errorf(value.UndefinedParameter, "got %d parameters, expected %d", len(parameters), len(s.ParameterTypes)))
 	}
-	query := s.query
 	x := &execution{
 		Context: s.session.NewChargedContext(ctx), slots: make([]value.Value, query.slotCount), isCached: make([]bool, query.slotCount),
 	}
@@ -195,6 +202,7 @@ func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, 
 	for _, literal := range query.literals {
 		x.evaluate(literal)
 	}
+	x.checkConstants(query.sentConstants)
 	if _, isExplain := s.tree.(*ast.ExplainStmt); isExplain {
 		explainPlan(x, query.plan, query.outputs, func(line string) { emitRow([]value.Value{value.NewText(line)}) })
 		return "EXPLAIN", nil

@@ -66,7 +66,21 @@ func NewPlan(s *Select) (*Plan, error) {
 		plan.PrefixLimit, plan.PrefixPartCount = 0, 0
 	}
 	p.addConjuncts(s.Filter)
-	prefixes, index := [][]byte{[]byte(s.Schema.KeyStart)}, 0
+	if plan.Ranges, plan.Skip = p.takeRanges(); s.KeyFilter != nil {
+		plan.Ranges = intersectRanges(plan.Ranges, findRanges(s.Schema, s.KeyFilter))
+	}
+	if plan.Filter = nil; len(p.conjuncts) == 1 {
+		plan.Filter = &p.conjuncts[0]
+	} else if len(p.conjuncts) > 1 {
+		plan.Filter = &Predicate{Operator: OperatorAnd, Children: p.conjuncts}
+	}
+	return plan, nil
+}
+
+// takeRanges removes the conjuncts that its results decide.
+func (p *planner) takeRanges() (ranges []row.Range, skip SkipScan) {
+	partCount := len(p.schema.KeyParts)
+	prefixes, index := [][]byte{[]byte(p.schema.KeyStart)}, 0
 	for isExtended := true; isExtended && index < partCount; {
 		if prefixes, isExtended = p.extendPrefixes(prefixes, index); isExtended {
 			index++
@@ -76,36 +90,32 @@ func NewPlan(s *Select) (*Plan, error) {
 	if index < partCount {
 		rest = p.takeBounds(index)
 	}
-	if index == 0 && rest.IsUnbounded() && !s.Schema.Definition.SkipsOtherKeys {
+	if index == 0 && rest.IsUnbounded() && !p.schema.Definition.SkipsOtherKeys {
 		prefixes[0] = nil // A key with another start is an error, and must be read.
 	}
 	if index == partCount-1 && len(prefixes) > 1 && !rest.IsUnbounded() && !rest.IsEmpty() {
-		plan.Skip = SkipScan{PartCount: index, Rest: rest} // It lets the servers leave out the files of other times.
+		skip = SkipScan{PartCount: index, Rest: rest} // It lets the servers leave out the files of other times.
 	}
-	for index++; index < partCount && plan.Skip.PartCount == 0; index++ {
+	for index++; index < partCount && skip.PartCount == 0; index++ {
 		if bounds := p.takeBounds(index); bounds.IsEmpty() {
 			rest = bounds
 		} else if !bounds.IsUnbounded() {
-			plan.Skip = SkipScan{PartCount: index, Rest: bounds}
+			skip = SkipScan{PartCount: index, Rest: bounds}
 		}
 	}
 	var memory byteArena
-	plan.Ranges = make([]row.Range, 0, len(prefixes))
+	ranges = make([]row.Range, 0, len(prefixes))
 	for _, prefix := range prefixes {
 		buffers := row.Range{Start: memory.allocateBuffer(len(prefix) + len(rest.Start)), End: memory.allocateBuffer(len(prefix) + len(rest.End))}
 		// A constant may be longer than any key.
 		if keys := appendRange(buffers, prefix, rest); !keys.IsEmpty() && len(prefix) <= row.MaxKeyBytes {
-			plan.Ranges = append(plan.Ranges, row.Range{Start: clipBound(keys.Start), End: clipBound(keys.End)})
+			ranges = append(ranges, row.Range{Start: clipBound(keys.Start), End: clipBound(keys.End)})
 		}
 	}
-	plan.Ranges = slices.DeleteFunc(plan.Ranges, row.Range.IsEmpty)
-	plan.Skip.Rest = row.Range{Start: clipBound(plan.Skip.Rest.Start), End: clipBound(plan.Skip.Rest.End)}
-	if plan.Filter = nil; len(p.conjuncts) == 1 {
-		plan.Filter = &p.conjuncts[0]
-	} else if len(p.conjuncts) > 1 {
-		plan.Filter = &Predicate{Operator: OperatorAnd, Children: p.conjuncts}
+	if skip.Rest = (row.Range{Start: clipBound(skip.Rest.Start), End: clipBound(skip.Rest.End)}); skip.Rest.IsEmpty() {
+		return nil, SkipScan{}
 	}
-	return plan, nil
+	return slices.DeleteFunc(ranges, row.Range.IsEmpty), skip
 }
 
 // byteArena saves the thousands of key ranges of a join their allocations.

@@ -431,7 +431,7 @@ func (r *Reducer) GetResumeKey(keys row.Range, scanResumeKey []byte, isScanEnd b
 	case seekKey == nil || r.keys.hasPassed(scanResumeKey, seekKey):
 		return bytes.Clone(scanResumeKey), false
 	case r.IsReverse:
-		return seekKey, bytes.Compare(seekKey, keys.Start) <= 0
+		return clipBound(seekKey), bytes.Compare(clipBound(seekKey), keys.Start) <= 0
 	default:
 		return clipBound(seekKey), !keys.EndsAfter(seekKey)
 	}

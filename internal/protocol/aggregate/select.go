@@ -36,6 +36,9 @@ type Select struct {
 	// Filter selects the rows for which it is true. The key ranges and the skip scan are derived
 	// from those of its top-level conjuncts that compare a key part with constants. Nil selects all rows.
 	Filter *Predicate
+	// KeyFilter, unless nil, is true for each row that the caller needs. It narrows the key ranges, also by its disjunctions.
+	// The servers do not get it, so it has no limit and no validation, and the result may have rows for which it is false.
+	KeyFilter *Predicate
 
 	// Columns are indexes in Schema.Columns. There may be none.
 	Columns []int

@@ -1,0 +1,66 @@
+package sql
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+)
+
+// planOptions select a slower plan, for an execution whose input is too large for the usual one. The planner has no statistics.
+type planOptions struct {
+	// keepsConstantsLocal sends the servers no list or text that does not become key ranges.
+	keepsConstantsLocal bool
+	// savesMemory reads more, so that sorts and joins hold only a part of their input.
+	savesMemory bool
+}
+
+// planSummary is what the optimizer has done under its options.
+type planSummary struct {
+	planOptions
+	// sentConstants are the lists and texts of the servers' predicates.
+	sentConstants []*expression
+	// hasSavedMemory says that savesMemory has changed the plan.
+	hasSavedMemory bool
+}
+
+var errLongConstants = errors.New("the constants exceed the limits of a request")
+
+// checkConstants leaves room for the other terms, and for a FILTER that two partial aggregates have.
+func (x *execution) checkConstants(constants []*expression) {
+	valueCount, byteCount := 0, 0
+	for _, e := range constants {
+		constant := x.evaluate(e)
+		valueCount, byteCount = valueCount+len(constant.GetElements()), byteCount+constant.CountIndirectBytes()-len(constant.GetElements())*value.CountBytes(value.Null)
+	}
+	if valueCount > aggregate.MaxConstantCount/2-aggregate.MaxTermCount || byteCount > aggregate.MaxSelectBytes/4 {
+		panic(value.WrapError(value.ProgramLimitExceeded, errLongConstants))
+	}
+}
+
+// executeQuery changes to a plan with other options if the statement's fails before its first row.
+func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, checksTables bool, emitRow func([]value.Value)) (tag string, err error) {
+	planMemory := s.session.newPlanBudget()
+	defer planMemory.ReleaseAll()
+	for query, hasEmitted := s.query, false; ; planMemory.reserveBytes(query.byteCount) {
+		tag, err = s.executePlan(ctx, query, parameters, checksTables, func(row []value.Value) {
+			hasEmitted = true
+			emitRow(row)
+		})
+		options := query.planOptions
+		if errors.Is(err, errLongConstants) {
+			options.keepsConstantsLocal = true
+		} else if err != nil && value.WrapError(value.SystemError, err).Code == value.OutOfMemory {
+			options.savesMemory = len(query.tables) > 0
+		}
+		if options == query.planOptions || hasEmitted {
+			return tag, err
+		}
+		previous := query
+		query = s.session.bindStatement(ctx, s.tree, s.ParameterTypes, bindOptions{planOptions: options, tables: query.tables}).query
+		if options.savesMemory && !previous.savesMemory && !query.hasSavedMemory {
+			return tag, err
+		}
+	}
+}
