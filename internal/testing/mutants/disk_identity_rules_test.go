@@ -6,7 +6,7 @@ var diskIdentityMutants = []mutant{
 	{
 		"a provisional server owns no region",
 		"coordinator/loads.go", " && !server.IsProvisional()", "",
-		"coordinator", "NoStartOnOtherDirectories/data=missing,journal=missing,changedCount=4",
+		"coordinator", "NoStartOnOtherDirectories/data=present,journal=missing,changedCount=4",
 	},
 	{
 		"a provisional server receives no copy",
