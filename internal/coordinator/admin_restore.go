@@ -163,6 +163,11 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 	definition.UnfinishedImports = source.UnfinishedImports
 	definition.FormerIds = slices.Concat(source.FormerIds, []uint64{source.Id})
 	editDefinition(definition)
+	if !definition.IsTemporary && a.tracker.getCatalog().GetTableByName(request.Table) == nil { // A retry has passed this check.
+		if err := a.checkKnownDamage(ctx, snapshot, parts); err != nil {
+			return err
+		}
+	}
 	rewritesFiles := removesTTL(request) && definition.Schema.HasTTL()
 	if rewritesFiles {
 		definition.Schema.RemoveTTLs()
@@ -206,6 +211,28 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		// One part can take longer than creationTimeout.
 		defer clock.StartRepeating(ctx, reconcileInterval, func(context.Context) { a.renewCreation(table.Id) })()
 		return a.restoreParts(ctx, partRestore{request.RequestId, resolved, snapshot, table.Id}, parts, row.Range{})
+	})
+}
+
+// checkKnownDamage refuses parts with a block of which no copy is intact. A new table replaces no rows, so unlike
+// verifyParts it reads only the parts with a copy that a read or the scrubber has found damaged.
+func (a *admin) checkKnownDamage(ctx context.Context, snapshot metastore.Snapshot, parts []metastore.SnapshotPart) error {
+	var files []*pb.StoredFile
+	for _, part := range parts {
+		files = append(files, listStoredFiles(part.Manifest)...)
+	}
+	survey, _ := a.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having intact copies.
+	return syncutil.RunEach(ctx, slices.All(parts), maxConcurrentCallCount, func(ctx context.Context, _ int, part metastore.SnapshotPart) error {
+		holder := survey.findDamagedHolder(listStoredFiles(part.Manifest))
+		if holder == nil {
+			return nil
+		}
+		request := &pb.CountExpiredCellsRequest{PartId: part.GetID(), StartKey: part.StartKey, EndKey: part.EndKey, Schema: snapshot.Table.Schema}
+		if _, err := callServer(ctx, a.caller, holder.Incarnation, noderpc.CountExpiredCells.Call, request); rpc.GetCode(err) == rpc.CodeCorrupt {
+			return rpc.Errorf(rpc.CodeInvalid, "the rows of snapshot %q in [%.64q, %.64q) are damaged; other key ranges can be restored into an existing table: %v",
+				snapshot.Name, part.StartKey, part.EndKey, err)
+		}
+		return ctx.Err() // Another failure shows no damage.
 	})
 }
 

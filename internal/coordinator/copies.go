@@ -94,6 +94,23 @@ func (s copySurvey) isLost(file *pb.StoredFile) bool {
 	})
 }
 
+// isDamaged reports whether every holder of file has found damage in its copy, and has not repaired it.
+func (s copySurvey) isDamaged(file *pb.StoredFile) bool {
+	return len(file.ReplicaServerIds) > 0 && !slices.ContainsFunc(file.ReplicaServerIds, func(serverID uint64) bool { return s.defects[serverID][getFileID(file)] != copyDamaged })
+}
+
+// findDamagedHolder returns a server that has found damage in its copy of one of files, or nil.
+func (s copySurvey) findDamagedHolder(files []*pb.StoredFile) *pb.Server {
+	for _, file := range files {
+		for _, serverID := range file.ReplicaServerIds {
+			if s.defects[serverID][getFileID(file)] == copyDamaged {
+				return s.servers[serverID]
+			}
+		}
+	}
+	return nil
+}
+
 // hasUncommittedCopies reports whether holder has a copy that a live incarnation may still commit. An
 // incarnation releases a file only after its commit has ended, so the manifests must be read afterwards.
 func (c *serverCaller) hasUncommittedCopies(ctx context.Context, holder *pb.Server, isDown func(*pb.Server) bool) (bool, error) {

@@ -15,7 +15,7 @@ func (c *Coordinator) handleListRepairParts(ctx context.Context, request *pb.Lis
 	if err := c.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Revision >= request.MinCatalogVersion }); err != nil {
 		return nil, err
 	}
-	response := &pb.ListRepairPartsResponse{Revisions: map[uint64]int64{}}
+	response := &pb.ListRepairPartsResponse{Revisions: map[uint64]int64{}, PlacementIds: map[uint64]uint64{}}
 	c.tracker.viewCluster(func(c clusterView) {
 		if len(c.Parts) == 0 {
 			return
@@ -27,17 +27,33 @@ func (c *Coordinator) handleListRepairParts(ctx context.Context, request *pb.Lis
 			}
 		}
 		for partID, part := range c.Parts {
-			if len(part.Manifest.Files) > 0 && selectRepairServer(part, eligibleIDs) == request.ServerId {
-				response.Revisions[partID] = part.Revision
+			choices := listRepairChoices(part, eligibleIDs)
+			if len(part.Manifest.Files) == 0 || !slices.Contains(choices, request.ServerId) {
+				continue
+			}
+			if serverID, placementID := c.selectRepairServer(part, choices); serverID == request.ServerId {
+				response.Revisions[partID], response.PlacementIds[partID] = part.Revision, placementID
 			}
 		}
 	})
 	return response, nil
 }
 
-// selectRepairServer returns the server that repairs part, or zero. It is one of the sorted
-// eligibleIDs, and if possible one that has the files.
-func selectRepairServer(part metastore.SnapshotPart, eligibleIDs []uint64) uint64 {
+// selectRepairServer returns the one of choices that repairs part, and the id that seeds its placement. They are the owner and the
+// id of the part's region, or else depend on its oldest file. So all that share a file choose the same substitute for a lost copy.
+func (c clusterView) selectRepairServer(part metastore.SnapshotPart, choices []uint64) (serverID, placementID uint64) {
+	oldest := part.Manifest.Files[0].File
+	placementID = placement.HashID(oldest.Incarnation) + oldest.Number
+	if route := c.catalog.FindRoute(c.Snapshots[part.SnapshotId].GetTable().GetId(), part.StartKey); route != nil {
+		if placementID = route.RegionId; slices.Contains(choices, route.ServerId) {
+			return route.ServerId, placementID
+		}
+	}
+	return choices[placementID%uint64(len(choices))], placementID
+}
+
+// listRepairChoices returns those of the sorted eligibleIDs that have the files of part, or else all of them.
+func listRepairChoices(part metastore.SnapshotPart, eligibleIDs []uint64) []uint64 {
 	choices := make([]uint64, 0, placement.ReplicaCount)
 	for _, serverID := range part.Manifest.ReplicaServerIds {
 		if _, isEligible := slices.BinarySearch(eligibleIDs, serverID); isEligible {
@@ -45,10 +61,8 @@ func selectRepairServer(part metastore.SnapshotPart, eligibleIDs []uint64) uint6
 		}
 	}
 	if len(choices) == 0 {
-		choices = eligibleIDs
+		return eligibleIDs
 	}
-	if len(choices) == 0 {
-		return 0
-	}
-	return choices[part.GetID()%uint64(len(choices))]
+	slices.Sort(choices)
+	return choices
 }

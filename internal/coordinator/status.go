@@ -143,6 +143,10 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 	status.Consumers = listConsumers(r.tracker.getCatalog(), samples, status.ClusterMicroseconds)
 	r.addCuts(status, samples)
 	addRetentionStatus(status, inspected.retention, samples)
+	for _, name := range files.damagedSnapshotNames {
+		status.Retention.Warnings = append(status.Retention.Warnings,
+			fmt.Sprintf("snapshot %s has a file without an intact copy; once you need none of its other rows, run: regiondb snapshot drop %[1]s", name))
+	}
 	r.addBlockers(ctx, status, blockers)
 	return status, nil
 }

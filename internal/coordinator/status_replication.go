@@ -24,6 +24,8 @@ type fileAssessment struct {
 	// absentHolderIDs are the holders of the files without a live copy.
 	absentHolderIDs []uint64
 	missing         missingFiles
+	// damagedSnapshotNames are those with a file that has no intact copy. Unless a region has it too, it is not under-replicated.
+	damagedSnapshotNames []string
 
 	// It is reused until expiryTime, unless a server record changes after serverRevision, or one
 	// of unaskedIncarnations reports again. With millions of references that time is minutes.
@@ -56,7 +58,12 @@ func (r *statusReporter) getFileAssessment(samples map[uint64]*serverSample, ser
 	})
 	files := listStoredFiles(manifests...)
 	survey, _ := r.caller.surveyCopies(r.termCtx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
+	var damagedSnapshotNames []string
+	if slices.ContainsFunc(files, survey.isDamaged) {
+		r.tracker.viewCluster(func(c clusterView) { files, damagedSnapshotNames = survey.omitDamagedSnapshotFiles(c, files) })
+	}
 	result := assessFiles(files, placement.NewRing(servers), survey)
+	result.damagedSnapshotNames = damagedSnapshotNames
 	for _, server := range servers {
 		if samples[server.Incarnation] == nil {
 			result.unaskedIncarnations = append(result.unaskedIncarnations, server.Incarnation)
@@ -73,6 +80,25 @@ func (r *statusReporter) getFileAssessment(samples map[uint64]*serverSample, ser
 	result.serverRevision, result.expiryTime = serverRevision, time.Now().Add(time.Duration(len(files))*assessmentAgePerFile)
 	r.files.Store(result)
 	return result
+}
+
+// omitDamagedSnapshotFiles returns files without those that only snapshots have, and that no repair can restore.
+func (s copySurvey) omitDamagedSnapshotFiles(c clusterView, files []*pb.StoredFile) (_ []*pb.StoredFile, snapshotNames []string) {
+	isOmitted := map[fileID]bool{}
+	for _, part := range c.Parts {
+		for _, file := range listStoredFiles(part.Manifest) {
+			if s.isDamaged(file) {
+				isOmitted[getFileID(file)], snapshotNames = true, append(snapshotNames, c.Snapshots[part.SnapshotId].GetName())
+			}
+		}
+	}
+	for _, region := range c.Regions {
+		for _, file := range listStoredFiles(region.Manifest) {
+			delete(isOmitted, getFileID(file))
+		}
+	}
+	slices.Sort(snapshotNames)
+	return slices.DeleteFunc(files, func(file *pb.StoredFile) bool { return isOmitted[getFileID(file)] }), slices.Compact(snapshotNames)
 }
 
 // missingFiles describes the files of regions that each live holder reports absent.

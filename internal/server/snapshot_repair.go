@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -31,8 +32,9 @@ type partRepairer struct {
 
 // repairedPart is a snapshot part as a filestore.Region.
 type repairedPart struct {
-	owner   *incarnation
-	summary atomic.Pointer[partSummary]
+	owner       *incarnation
+	summary     atomic.Pointer[partSummary]
+	placementID atomic.Uint64
 }
 
 func newPartRepairer(owner *incarnation) *partRepairer {
@@ -58,13 +60,13 @@ func (r *partRepairer) refreshParts() error {
 	s := r.owner.server
 	ctx, cancel := context.WithTimeout(r.owner.ctx, partRefreshTimeout)
 	defer cancel()
-	revisions, err := s.coordinators.ListRepairParts(ctx, s.serverID, s.catalog.GetSnapshot().GetVersion())
+	listed, err := s.coordinators.ListRepairParts(ctx, s.serverID, s.catalog.GetSnapshot().GetVersion())
 	if err != nil {
 		return err
 	}
-	parts := make(map[uint64]*repairedPart, len(revisions))
+	parts := make(map[uint64]*repairedPart, len(listed.Revisions))
 	var changedIDs []uint64
-	for partID, revision := range revisions {
+	for partID, revision := range listed.Revisions {
 		known := (*r.parts.Load())[partID]
 		if known != nil {
 			parts[partID] = known
@@ -75,6 +77,9 @@ func (r *partRepairer) refreshParts() error {
 	}
 	if len(changedIDs) > 0 {
 		err = r.loadParts(ctx, changedIDs, parts)
+	}
+	for partID, part := range parts {
+		part.placementID.Store(cmp.Or(listed.PlacementIds[partID], partID))
 	}
 	r.parts.Store(&parts) // After an error, the next refresh continues from here.
 	return err
@@ -100,6 +105,8 @@ func (r *partRepairer) loadParts(ctx context.Context, partIDs []uint64, parts ma
 }
 
 func (p *repairedPart) GetManifest() *pb.Manifest { return p.summary.Load().manifest }
+
+func (p *repairedPart) GetPlacementID() uint64 { return p.placementID.Load() }
 
 func (p *repairedPart) UpdateManifest(ctx context.Context, update func(*pb.Manifest)) error {
 	store, summary := p.owner.server.metastore, p.summary.Load()

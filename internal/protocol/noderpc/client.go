@@ -80,10 +80,9 @@ func (c *Client) ListFileReferences(ctx context.Context, serverID uint64) ([]*pb
 	return response.GetFiles(), err
 }
 
-// ListRepairParts returns the revisions of the snapshot parts that serverID is to repair, by id.
-func (c *Client) ListRepairParts(ctx context.Context, serverID uint64, minCatalogVersion int64) (map[uint64]int64, error) {
-	response, err := callAny(ctx, c, listTimeout, ListRepairParts, &pb.ListRepairPartsRequest{ServerId: serverID, MinCatalogVersion: minCatalogVersion})
-	return response.GetRevisions(), err
+// ListRepairParts returns the snapshot parts that serverID is to repair.
+func (c *Client) ListRepairParts(ctx context.Context, serverID uint64, minCatalogVersion int64) (*pb.ListRepairPartsResponse, error) {
+	return callAny(ctx, c, listTimeout, ListRepairParts, &pb.ListRepairPartsRequest{ServerId: serverID, MinCatalogVersion: minCatalogVersion})
 }
 
 // Procedure is the calling side of an rpc.Procedure.

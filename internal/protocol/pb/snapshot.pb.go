@@ -958,7 +958,9 @@ func (x *ListRepairPartsRequest) GetMinCatalogVersion() int64 {
 type ListRepairPartsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By part id.
-	Revisions     map[uint64]int64 `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Revisions map[uint64]int64 `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By part id: what selects the substitutes of lost copies, in place of that id. Releases up to 0.6.0 omit it.
+	PlacementIds  map[uint64]uint64 `protobuf:"bytes,2,rep,name=placement_ids,json=placementIds,proto3" json:"placement_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +998,13 @@ func (*ListRepairPartsResponse) Descriptor() ([]byte, []int) {
 func (x *ListRepairPartsResponse) GetRevisions() map[uint64]int64 {
 	if x != nil {
 		return x.Revisions
+	}
+	return nil
+}
+
+func (x *ListRepairPartsResponse) GetPlacementIds() map[uint64]uint64 {
+	if x != nil {
+		return x.PlacementIds
 	}
 	return nil
 }
@@ -1523,12 +1532,16 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"expiryTime\"e\n" +
 	"\x16ListRepairPartsRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12.\n" +
-	"\x13min_catalog_version\x18\x02 \x01(\x03R\x11minCatalogVersion\"\xaa\x01\n" +
+	"\x13min_catalog_version\x18\x02 \x01(\x03R\x11minCatalogVersion\"\xc8\x02\n" +
 	"\x17ListRepairPartsResponse\x12Q\n" +
-	"\trevisions\x18\x01 \x03(\v23.regiondb.v1.ListRepairPartsResponse.RevisionsEntryR\trevisions\x1a<\n" +
+	"\trevisions\x18\x01 \x03(\v23.regiondb.v1.ListRepairPartsResponse.RevisionsEntryR\trevisions\x12[\n" +
+	"\rplacement_ids\x18\x02 \x03(\v26.regiondb.v1.ListRepairPartsResponse.PlacementIdsEntryR\fplacementIds\x1a<\n" +
 	"\x0eRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc9\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
+	"\x11PlacementIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc9\x01\n" +
 	"\x12SnapshotResolution\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x04R\n" +
 	"snapshotId\x12\x19\n" +
@@ -1588,7 +1601,7 @@ func file_regiondb_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(Snapshot_State)(0),               // 0: regiondb.v1.Snapshot.State
 	(CutRegionsRequest_Step)(0),       // 1: regiondb.v1.CutRegionsRequest.Step
@@ -1610,33 +1623,35 @@ var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotStatus)(nil),            // 17: regiondb.v1.SnapshotStatus
 	(*RetentionStatus)(nil),           // 18: regiondb.v1.RetentionStatus
 	nil,                               // 19: regiondb.v1.ListRepairPartsResponse.RevisionsEntry
-	nil,                               // 20: regiondb.v1.RestoreSnapshot.GrantsEntry
-	(*Table)(nil),                     // 21: regiondb.v1.Table
-	(*Manifest)(nil),                  // 22: regiondb.v1.Manifest
-	(*RegionTarget)(nil),              // 23: regiondb.v1.RegionTarget
-	(*Schema)(nil),                    // 24: regiondb.v1.Schema
-	(*Follower)(nil),                  // 25: regiondb.v1.Follower
-	(Right)(0),                        // 26: regiondb.v1.Right
+	nil,                               // 20: regiondb.v1.ListRepairPartsResponse.PlacementIdsEntry
+	nil,                               // 21: regiondb.v1.RestoreSnapshot.GrantsEntry
+	(*Table)(nil),                     // 22: regiondb.v1.Table
+	(*Manifest)(nil),                  // 23: regiondb.v1.Manifest
+	(*RegionTarget)(nil),              // 24: regiondb.v1.RegionTarget
+	(*Schema)(nil),                    // 25: regiondb.v1.Schema
+	(*Follower)(nil),                  // 26: regiondb.v1.Follower
+	(Right)(0),                        // 27: regiondb.v1.Right
 }
 var file_regiondb_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Snapshot.state:type_name -> regiondb.v1.Snapshot.State
-	21, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
-	22, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
+	22, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
+	23, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
 	1,  // 3: regiondb.v1.CutRegionsRequest.step:type_name -> regiondb.v1.CutRegionsRequest.Step
-	23, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	23, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
-	24, // 6: regiondb.v1.CountExpiredCellsRequest.schema:type_name -> regiondb.v1.Schema
+	24, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
+	24, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
+	25, // 6: regiondb.v1.CountExpiredCellsRequest.schema:type_name -> regiondb.v1.Schema
 	11, // 7: regiondb.v1.RestoreResult.frozen_clocks:type_name -> regiondb.v1.FrozenClock
 	19, // 8: regiondb.v1.ListRepairPartsResponse.revisions:type_name -> regiondb.v1.ListRepairPartsResponse.RevisionsEntry
-	25, // 9: regiondb.v1.RestoreSnapshot.follower:type_name -> regiondb.v1.Follower
-	20, // 10: regiondb.v1.RestoreSnapshot.grants:type_name -> regiondb.v1.RestoreSnapshot.GrantsEntry
-	2,  // 11: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
-	26, // 12: regiondb.v1.RestoreSnapshot.GrantsEntry.value:type_name -> regiondb.v1.Right
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 9: regiondb.v1.ListRepairPartsResponse.placement_ids:type_name -> regiondb.v1.ListRepairPartsResponse.PlacementIdsEntry
+	26, // 10: regiondb.v1.RestoreSnapshot.follower:type_name -> regiondb.v1.Follower
+	21, // 11: regiondb.v1.RestoreSnapshot.grants:type_name -> regiondb.v1.RestoreSnapshot.GrantsEntry
+	2,  // 12: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
+	27, // 13: regiondb.v1.RestoreSnapshot.GrantsEntry.value:type_name -> regiondb.v1.Right
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_snapshot_proto_init() }
@@ -1653,7 +1668,7 @@ func file_regiondb_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_snapshot_proto_rawDesc), len(file_regiondb_v1_snapshot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

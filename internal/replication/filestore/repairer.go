@@ -41,6 +41,9 @@ type Region interface {
 	UpdateManifest(ctx context.Context, update func(*pb.Manifest)) error
 }
 
+// sharedRegion is a Region, such as a snapshot part, that chooses the substitutes of the region with another id.
+type sharedRegion interface{ GetPlacementID() uint64 }
+
 // Repairer keeps all files of each owned region on one replica set that
 // includes the owner. It decides from inventories and manifests alone, so the next
 // owner of a region continues where this one stopped.
@@ -129,6 +132,9 @@ func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Reg
 		p.minCopyCount = min(p.minCopyCount, countCopies(reference.File))
 	}
 	request := placement.Request{OwnerID: ownerID, CurrentIDs: knownIDs, IsExcluded: isExcluded, Seed: placement.HashID(manifest.RegionId)}
+	if shared, isShared := region.(sharedRegion); isShared {
+		request.Seed = placement.HashID(shared.GetPlacementID())
+	}
 	targetIDs := ring.PlaceReplicas(request).ServerIDs
 	if slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.getRemainingGrace(known, serverID, p.minCopyCount) > 0 }) {
 		targetIDs = slices.DeleteFunc(targetIDs, func(serverID uint64) bool { return serverID != ownerID })
