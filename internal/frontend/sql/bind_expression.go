@@ -53,7 +53,7 @@ func (b *binder) bindExpression(s *scope, tree ast.Node) *expression {
 	defer b.enterLevel()()
 	base := len(b.operands)
 	bound := b.bindNode(s, tree)
-	bound = withModifier(bound, findModifier(tree, bound, b.operands[base:]))
+	bound = b.setModifier(bound, findModifier(tree, bound, b.operands[base:]))
 	if name := getExpandedName(tree, b.operands[base:]); name != "" {
 		marked := *bound
 		marked.written = &expression{operation: callOperation, function: &function.Function{Name: name}, arguments: slices.Clone(b.operands[base:])}

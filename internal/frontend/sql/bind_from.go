@@ -192,17 +192,17 @@ func (b *binder) bindUsing(join *joinNode, left, right []namedExpression, names 
 		join.conditions = append(join.conditions, b.resolveCall("=", pair...))
 		written := slices.Clone(pair)
 		pair = b.unifyTypes("JOIN/USING", pair)
-		column, modifier := pair[0], combineModifiers(pair...)
+		column, modifier := pair[0], combineModifiers(pair[0].resultType, pair...)
 		// An inner join of PostgreSQL prefers the side that needs no conversion.
 		isConverted := func(side int) bool {
-			return written[side].resultType != pair[side].resultType || written[side].modifier != modifier && written[side].modifier != unknownModifier
+			return written[side].resultType != pair[side].resultType || written[side].modifier != modifier
 		}
 		if join.isPreserved == [2]bool{true, true} {
 			column = b.newOperation(coalesceOperation, column.resultType, pair...)
 		} else if join.isPreserved[1] || !join.isPreserved[0] && isConverted(0) && !isConverted(1) {
 			column = pair[1]
 		}
-		merged = append(merged, namedExpression{name, withModifier(column, modifier)})
+		merged = append(merged, namedExpression{name, b.setModifier(column, modifier)})
 	}
 	return append(merged, slices.DeleteFunc(slices.Concat(left, right), func(column namedExpression) bool { return slices.Contains(names, column.name) })...)
 }

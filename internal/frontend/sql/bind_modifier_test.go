@@ -10,38 +10,51 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/postgrestest"
 )
 
-// The map tells whether the engine knows a term's modifier. If it knows both, it may refuse only what PostgreSQL refuses.
-func TestModifiersOfRecursiveQueriesEqualPostgres(t *testing.T) {
+// A modifier decides whether a recursive query is valid, and which side USING shows.
+func TestTypeModifiersEqualPostgres(t *testing.T) {
 	t.Parallel()
 	connection, session := postgrestest.Start(t), newMemorySession(SessionOptions{}, nil)
-	terms := map[string]bool{
-		"plain": true, "x": true, "(x)": true, "x::numeric": true, "plain::numeric(5, 2)": true, "x::numeric(6, 2)": true, "+x": true, "x + 0": true, "abs(x)": true,
-		"coalesce(x, 0)": true, "coalesce(x, x)": true, "greatest(x, x)": true, "coalesce(plain, 0)": true, "CASE WHEN x > 0 THEN plain END": true, "(SELECT plain)": true,
-		"coalesce(x, x::numeric(6, 2))": true, "coalesce(x::numeric(5), x::numeric(5, 0))": true, "nullif(x, 0)": false, "CASE WHEN true THEN x ELSE x END": false, "(SELECT x)": false, "(ARRAY[x])[1]": false,
-	}
-	compareQuery := func(source, first, second string, isKnown bool) {
-		text := fmt.Sprintf("WITH RECURSIVE base AS (SELECT 1.5::numeric(5, 2) AS x, 2.5 AS plain), r (n, depth) AS (SELECT %s, 1 FROM %s UNION ALL "+
-			"SELECT %s, depth + 1 FROM r, base WHERE depth < 2) SELECT * FROM r", first, source, second)
+	compareQuery := func(format string, arguments ...any) {
+		text := "WITH RECURSIVE base AS (SELECT 2::numeric(5, 2) AS x, 2.0 AS plain, 'a'::varchar(3) AS name)" + fmt.Sprintf(format, arguments...)
 		expected, actual := queryPostgres(t, connection, text), runQuery(t.Context(), session, text)
-		if actual.errorCode != value.FeatureNotSupported || isKnown && expected.errorCode == "" {
+		if actual.errorCode != value.FeatureNotSupported || expected.errorCode == "" {
 			assert.Equal(t, fmt.Sprint(expected.errorCode, expected.rows), fmt.Sprint(actual.errorCode, actual.rows), text)
 		}
 	}
-	for term, isKnown := range terms {
+	const recursion = ", r (n, depth) AS (SELECT %s, 1 FROM %s UNION ALL SELECT %s, depth + 1 FROM r, base WHERE depth < 2) SELECT * FROM r"
+	const join = " SELECT x FROM (SELECT %s AS x FROM base) a JOIN (SELECT %s AS x FROM base) b USING (x)"
+	for _, term := range []string{
+		"plain", "x", "(x)", "x::numeric", "plain::numeric(5, 2)", "x::numeric(6, 1)", "+x", "x + 0", "abs(x)", "coalesce(x, 0)", "coalesce(x, x)", "greatest(x, x)", "least(x, 3)",
+		"coalesce(x, x::numeric(6, 2))", "coalesce(x::numeric(5), x::numeric(5, 0))", "nullif(x, 0)", "nullif(plain, x + 1)", "CASE WHEN x > 0 THEN plain END", "CASE WHEN true THEN x END",
+		"CASE WHEN true THEN x ELSE x END", "CASE x WHEN 0 THEN x WHEN 1 THEN plain ELSE x END", "(SELECT x)", "(SELECT plain)", "(ARRAY[x])[1]", "(ARRAY[x, plain])[1]",
+		"(ARRAY[x]::numeric[])[1]", "(ARRAY(SELECT x))[1]", "(SELECT a[1] FROM (SELECT ARRAY[x] AS a) s)",
+	} {
 		for _, other := range []string{"x", "plain"} {
-			compareQuery("base", term, other, isKnown)
-			compareQuery("base", other, term, isKnown)
+			compareQuery(recursion, term, "base", other)
+			compareQuery(recursion, other, "base", term)
 		}
-		compareQuery("base", term, "n", isKnown)
+		compareQuery(recursion, term, "base", "n")
+		for _, other := range []string{"2", "2.000", "2::numeric(7, 3)"} {
+			compareQuery(join, term, other)
+			compareQuery(join, other, term)
+		}
+	}
+	for _, term := range []string{"name", `name COLLATE "C"`, "name::varchar", "coalesce(name, 'b')", "greatest(name, name)"} {
+		compareQuery(recursion, `name COLLATE "C"`, "base", "("+term+`) COLLATE "C"`)
 	}
 	for _, source := range []string{
 		"(SELECT x FROM base GROUP BY 1) s", "(SELECT DISTINCT x FROM base) s", "(SELECT sum(x) AS x FROM base) s", "(SELECT x FROM base UNION SELECT x FROM base) s",
-		"(SELECT x FROM base UNION SELECT 1.50) s", "(VALUES (1::numeric(5, 2))) s (x)", "(VALUES (1::numeric(5, 2)), (1.00)) s (x)", "(SELECT x AS y FROM base) b, LATERAL (SELECT y AS x) s",
-		"(SELECT) b LEFT JOIN (SELECT 1::numeric(5, 2) AS x) s ON true", "base FULL JOIN base b USING (x)", "base JOIN (SELECT 1.5 AS x) s USING (x)",
-		"(SELECT 1 AS x) b JOIN (SELECT 1::numeric(5, 2) AS x) s USING (x)", "(SELECT 1 AS x) b JOIN (SELECT 1.0 AS x) s USING (x)", "base JOIN (SELECT 1.5::numeric(6, 3) AS x) s USING (x)",
+		"(SELECT x FROM base UNION SELECT 2.00) s", "(VALUES (1::numeric(5, 2))) s (x)", "(VALUES (1::numeric(5, 2)), (1.00)) s (x)", "(SELECT x AS y FROM base) b, LATERAL (SELECT y AS x) s",
+		"(SELECT) b LEFT JOIN (SELECT 1::numeric(5, 2) AS x) s ON true", "base FULL JOIN base b USING (x)", "base JOIN (SELECT 2.0 AS x) s USING (x)", "base LEFT JOIN (SELECT 2.0 AS x) s USING (x)",
 	} {
-		compareQuery(source, "x", "x", true)
-		compareQuery(source, "x", "n + 1", true)
-		compareQuery("base", "x", "(SELECT x FROM "+source+" LIMIT 1)", false)
+		compareQuery(recursion, "x", source, "x")
+		compareQuery(recursion, "x", source, "n + 1")
+		compareQuery(recursion, "x", "base", "(SELECT x FROM "+source+" LIMIT 1)")
 	}
+	const cast = "(SELECT g::numeric(5, 2) AS x FROM generate_series(1, 2) g) a"
+	for _, key := range []string{"x", "a.x"} {
+		compareQuery(" SELECT x FROM %s JOIN (SELECT 2::bigint AS x) b USING (x) GROUP BY %s", cast, key)
+		compareQuery(" SELECT x::numeric, +x FROM %s GROUP BY %s ORDER BY 1", cast, key)
+	}
+	compareQuery(" SELECT DISTINCT x::numeric FROM %s GROUP BY x::numeric ORDER BY x::numeric", cast)
 }

@@ -47,7 +47,7 @@ type expression struct {
 	slot int
 	// name is that of a slot in EXPLAIN and in errors.
 	name string
-	// modifier is empty unless PostgreSQL may give resultType a length, a precision or fields; see findModifier.
+	// modifier is empty unless PostgreSQL gives resultType a length, a precision or fields; see findModifier.
 	modifier string
 	// isConstant means that the value is the same throughout an execution.
 	isConstant bool

@@ -33,7 +33,7 @@ func (b *binder) bindRecursiveQuery(s *scope, common *ast.CommonTableExpr) relat
 				common.Ctename, index+1, firstType.SQLName, output.resultType.SQLName))
 		}
 		// As in PostgreSQL, the union must have the modifier of the first term.
-		refuseIf(output.modifier != first.columns[index].expression.modifier || output.modifier == unknownModifier,
+		refuseIf(output.modifier != first.columns[index].expression.modifier,
 			"a recursive query with a length or precision, unless both terms cast the column to it,")
 	}
 	query.plan = &recursiveNode{unionNode: union, workingTable: workingTable, isDistinct: !tree.All}
