@@ -68,6 +68,7 @@ type connection struct {
 	reportedValues [len(reportedSettings)]string
 	statements     map[string]*preparedStatement
 	portals        map[string]*portal
+	describedQuery *describedQuery
 	stopTimeout    func() bool
 
 	// share is nil until the server has the session.

@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -16,6 +18,28 @@ type provisionalDescription struct {
 	formats formatCodes
 	// Unless end is 0, the RowDescription was connection.output[start:end] after flushCount flushes.
 	flushCount, start, end int
+	// isConfirming is set by confirmColumns. An execution without a description must keep the columns, which the caller knows from elsewhere.
+	isConfirming bool
+}
+
+// A describedQuery identifies the latest description of the unnamed statement. asyncpg parses the text again, and decodes
+// the rows by that description. In PostgreSQL, a lock keeps the table's columns in between.
+type describedQuery struct{ textHash, columnsHash [sha256.Size]byte }
+
+func identifyQuery(statement *preparedStatement) *describedQuery {
+	return &describedQuery{sha256.Sum256([]byte(statement.text)), sha256.Sum256(fmt.Append(nil, statement.Columns))}
+}
+
+// checkDescribedQuery precedes each Bind of the unnamed statement.
+func (c *connection) checkDescribedQuery(statement *preparedStatement) {
+	if c.describedQuery == nil {
+		return
+	}
+	if described, current := c.describedQuery, identifyQuery(statement); current.textHash == described.textHash {
+		if c.describedQuery, statement.provisional = nil, nil; *current != *described {
+			panic(sql.NewChangedColumnsError())
+		}
+	}
 }
 
 func (c *connection) describeObject(message *pgproto3.Describe) {
@@ -27,7 +51,9 @@ func (c *connection) describeObject(message *pgproto3.Describe) {
 		return
 	}
 	statement := c.getStatement(message.Name)
-	c.confirmColumns(statement)
+	if c.confirmColumns(statement); message.Name == "" && statement.ReadsTables() {
+		c.describedQuery = identifyQuery(statement)
+	}
 	description := &pgproto3.ParameterDescription{}
 	for _, t := range statement.ParameterTypes {
 		description.ParameterOIDs = append(description.ParameterOIDs, t.OID)
@@ -43,7 +69,7 @@ func (c *connection) describeRows(statement *preparedStatement, formats formatCo
 		return
 	}
 	if statement.provisional != nil && statement.provisional.end == 0 {
-		*statement.provisional = provisionalDescription{formats, c.flushCount, start, len(c.output)}
+		*statement.provisional = provisionalDescription{formats: formats, flushCount: c.flushCount, start: start, end: len(c.output)}
 	} else {
 		statement.provisional = nil
 	}
@@ -69,11 +95,12 @@ func (c *connection) replaceColumns(statement *preparedStatement, columns []sql.
 	if sent == nil || len(sent.formats) > 1 || sent.end > 0 && (sent.flushCount != c.flushCount || sent.end != len(c.output)) {
 		return false
 	}
-	if sent.end > 0 {
-		c.output = c.output[:sent.start]
-		c.sendColumns(columns, sent.formats)
-		sent.end = len(c.output)
+	if sent.end == 0 {
+		return sent.isConfirming
 	}
+	c.output = c.output[:sent.start]
+	c.sendColumns(columns, sent.formats)
+	sent.end = len(c.output)
 	return true
 }
 
@@ -86,7 +113,9 @@ func (c *connection) confirmColumns(statement *preparedStatement) {
 	defer cancel(nil)
 	c.beginActivity(statement.text, cancel)
 	defer c.endActivity()
-	raiseError(value.SystemError, statement.ReloadColumns(ctx))
+	statement.provisional.isConfirming = true
+	err := statement.ReloadColumns(ctx)
 	statement.provisional = nil
 	c.chargeNewPlan(statement)
+	raiseError(value.SystemError, err)
 }

@@ -27,7 +27,7 @@ func TestNewStatementsSeeANewSchemaAtOnce(t *testing.T) {
 			{{parse, bind, describe, execute}},
 			{{&pgproto3.Parse{Query: "DECLARE c CURSOR WITH HOLD FOR " + text}, bind, describe, execute}, {&pgproto3.Query{String: "FETCH c"}}},
 			{{parse, &pgproto3.Bind{ResultFormatCodes: []int16{1}}, describe, &pgproto3.Execute{MaxRows: 5}}},
-			{{parse}, {bind, execute}},
+			{{parse}, {bind, describe, execute}},
 			{{parse, &pgproto3.Describe{ObjectType: 'S'}}, {bind, execute}},
 			{{parse, &pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Describe{ObjectType: 'P', Name: "p"}, &pgproto3.Execute{Portal: "p"}}},
 			{{&pgproto3.Parse{Name: "s", Query: text}}, {&pgproto3.Bind{PreparedStatement: "s"}, describe, execute}},
@@ -66,6 +66,29 @@ func TestColumnsThatTheCallerHasSeenDoNotChange(t *testing.T) {
 			failure, isFailure := errors.AsType[*pgconn.PgError](err)
 			require.True(t, isFailure, "exchange %d", index)
 			require.Equal(t, "0A000 RevalidateCachedQuery", fmt.Sprint(failure.Code, " ", failure.Routine), "asyncpg and JDBC prepare again after this routine's error")
+		}
+	})
+}
+
+// asyncpg without a statement cache describes a query, parses it again, and executes it without a description.
+func TestRowsNeverHaveOtherTypesThanTheirDescription(t *testing.T) {
+	parse := &pgproto3.Parse{Query: "SELECT kwh FROM readings WHERE meter_id = 7"}
+	describe, execute := messages{parse, &pgproto3.Describe{ObjectType: 'S'}}, messages{parse, &pgproto3.Bind{}, &pgproto3.Execute{}}
+	runWithFixture(t, Config{}, func(t *testing.T, f *fixture) {
+		connection := f.openConnection(nil)
+		for index, between := range []func(){
+			func() {},
+			func() { time.Sleep(2 * time.Second) },
+			func() {
+				exchangeMessages(t, connection, messages{&pgproto3.Parse{Query: "SELECT 1 FROM readings"}, describe[1]})
+			},
+		} {
+			exchangeMessages(t, connection, describe)
+			f.setReadingSchema("meter_id bigint, time timestamptz, kwh " + []string{"text", "numeric"}[index%2])
+			between()
+			require.Contains(t, exchangeMessages(t, connection, execute), "0A000", "case %d", index)
+			exchangeMessages(t, connection, describe)
+			require.NotContains(t, exchangeMessages(t, connection, execute), "0A000", "repetition of case %d", index)
 		}
 	})
 }

@@ -36,6 +36,10 @@ func (f *fixture) setReadingColumns(columnCount int) {
 	for index := range columnCount {
 		columns += fmt.Sprintf(", v%d numeric", index)
 	}
+	f.setReadingSchema(columns)
+}
+
+func (f *fixture) setReadingSchema(columns string) {
 	parsed, err := schema.Parse(schema.Definition{Key: "{meter_id:10}#{time:unix}", Columns: columns, Family: "r"})
 	require.NoError(f.t, err)
 	require.NoError(f.t, f.native.Table("readings").Alter(f.t.Context(), client.TableChange{SetAttributes: map[string][]byte{schema.Attribute: []byte(parsed.GetEncoding())}}))

@@ -208,8 +208,14 @@ func (c *connection) bindPortal(message *pgproto3.Bind) {
 		panic(value.Errorf(protocolViolation, "got %d parameters, expected %d", len(message.Parameters), len(statement.ParameterTypes)))
 	}
 	p := &portal{statement: statement, parameters: make([]value.Value, len(message.Parameters)), formats: checkFormats(message.ResultFormatCodes, len(c.getColumns(statement)))}
+	if message.PreparedStatement == "" {
+		c.checkDescribedQuery(statement)
+	}
 	if statement.provisional != nil {
 		statement.provisional.formats = p.formats
+	}
+	if message.DestinationPortal != "" { // Its execution begins before its description.
+		c.confirmColumns(statement)
 	}
 	c.ForgetTables() // A parameter of type regclass may name a new table.
 	formats, conversion := checkFormats(message.ParameterFormatCodes, len(p.parameters)), c.session.NewChargedContext(c.ctx)

@@ -161,6 +161,11 @@ func (s *Statement) Execute(ctx context.Context, parameters []value.Value, emit 
 	return tag, err
 }
 
+// NewChangedColumnsError returns the error after which asyncpg and JDBC prepare a statement again.
+func NewChangedColumnsError() *value.Error {
+	return &value.Error{Code: value.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery"}
+}
+
 // followSchemas plans the statement again if a table's schema has changed, or another table has its name.
 func (s *Statement) followSchemas(ctx context.Context, mustReload bool) (hasChanged bool) {
 	if !slices.ContainsFunc(s.query.tables, func(t table) bool { return t.hasChanged(ctx, mustReload) }) {
@@ -168,7 +173,7 @@ func (s *Statement) followSchemas(ctx context.Context, mustReload bool) (hasChan
 	}
 	rebound := s.session.bindStatement(ctx, s.tree, s.ParameterTypes, bindOptions{reloadsSchemas: true})
 	if !slices.Equal(rebound.Columns, s.Columns) && (s.AcceptColumns == nil || !s.AcceptColumns(rebound.Columns)) {
-		panic(&value.Error{Code: value.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery"})
+		panic(NewChangedColumnsError())
 	}
 	s.query, s.Columns = rebound.query, rebound.Columns
 	return true
