@@ -17,7 +17,7 @@ const (
 	// so that one message is encoded while another is written.
 	messageBytes = 56 << 10
 	// A message of up to maxCopiedMessageBytes waits for its caller in a buffer of its own size.
-	maxCopiedMessageBytes = 8 << 10
+	maxCopiedMessageBytes = messageBytes / 2
 	// largeRowBytes is the size above which a row may exceed gRPC's default limit
 	// of 4 MiB per message.
 	largeRowBytes = 3 << 20

@@ -80,7 +80,11 @@ type load struct {
 
 // checkCall is a pingconn.CheckCall. An attempt with a cookie has begun, and passes.
 func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
-	if call.Unsent.ExceedsShare(getUnsentLimit(s.budget)) && !call.HasCookie {
+	unsentLimit := getUnsentLimit(s.budget)
+	if isSentOnce(call.FullMethodName) { // No client retries it, so reads are refused first.
+		unsentLimit += unsentLimit / 2
+	}
+	if call.Unsent.ExceedsShare(unsentLimit) && !call.HasCookie {
 		return unsentRefusal.encoded
 	}
 	isRead := call.FullMethodName == bigtablepb.Bigtable_ReadRows_FullMethodName

@@ -1,0 +1,47 @@
+package bigtable
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
+)
+
+func TestUnreadRepliesFillMostOfTheirShareAndRefuseNoIncrement(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const valueBytes, getCount = 10_000, 600
+		budget := admission.NewBudget(24 << 20)
+		_, address := f.startAdapterWithConfig("small", Config{StateDirectory: t.TempDir(), Budget: budget})
+		stopped, _ := f.dialFrom("stopped", address, grpc.WithStaticConnWindowSize(64<<10))
+		require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell(strings.Repeat("x", valueBytes))))
+		f.Fabric.Block("small", "stopped")
+		getResults, incrementResults := make(chan error, getCount), make(chan error, 1)
+		for range getCount {
+			stream, err := stopped.data.ReadRows(t.Context(), &bigtablepb.ReadRowsRequest{TableName: tableName, RowsLimit: 1})
+			require.NoError(t, err)
+			go func() { getResults <- getError(receiveAll(stream, nil)) }()
+			time.Sleep(5 * time.Millisecond)
+		}
+		go func() {
+			incrementResults <- getError(stopped.data.ReadModifyWriteRow(t.Context(), parseMessage[bigtablepb.ReadModifyWriteRowRequest](
+				`table_name: %q row_key: "k2" rules { family_name: "a" increment_amount: 1 }`, tableName)))
+		}()
+		time.Sleep(time.Second)
+		f.Fabric.Heal()
+		countsByCode := map[codes.Code]int64{}
+		for range getCount {
+			countsByCode[status.Code(<-getResults)]++
+		}
+		require.NoError(t, <-incrementResults)
+		require.NotZero(t, countsByCode[codes.Unavailable], "the connection has exceeded its share")
+		shareBytes := getUnsentLimit(budget) / 2
+		require.Greater(t, countsByCode[codes.OK]*valueBytes, shareBytes/2)
+	})
+}
