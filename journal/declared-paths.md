@@ -11,7 +11,7 @@ Release 0.6.0 accepted every call in which it detected no proxy, and trusted a p
 | Call | Accepted without a flag | Otherwise |
 | --- | --- | --- |
 | With a cookie or token, and reads | Always | |
-| A write without either | On loopback, from a known gRPC library whose headers and settings agree | `--exclusive-address` |
+| A write without either | On loopback, from a known gRPC library whose settings agree, and whose language the call names | `--exclusive-address` |
 | A call that is sent once | From such a library, at any address | `--single-proxy` |
 
 The gateway's host name and its addresses beyond loopback no longer count as exclusive. An unknown library no longer counts as direct.
@@ -24,8 +24,8 @@ The gateway's host name and its addresses beyond loopback no longer count as exc
 
 ## What remains
 
-A proxy that is built on gRPC and adds no forwarding header, if it has the caller's own library or [drops `x-goog-api-client`](bug-L2383-loopback-proxy-drops-client-header.md), sends the bytes of a direct caller. On loopback it still defeats the records. Behind a second proxy, it still lets gRPC repeat a call that is sent once.
+A proxy that is built on gRPC and adds no forwarding header, sends the bytes of a direct caller if it has the caller's own library. On loopback it still defeats the records. Behind a second proxy, it still lets gRPC repeat a call that is sent once, as does one that [drops `x-goog-api-client`](bug-L2383-loopback-proxy-drops-client-header.md): Go's client sends no such header in emulator mode, so those calls cannot require it.
 
 ## Costs
 
-Only the flags. A call is checked by a few comparisons of its headers, and one with tokens no longer waits for a ping.
+Only the flags; `cbt` and stubs without tokens need one on loopback too. A call is checked by a few comparisons of its headers, and one with tokens no longer waits for a ping.

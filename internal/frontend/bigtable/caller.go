@@ -30,6 +30,9 @@ const hbaseUserAgent = "bigtable-hbase"
 // authorityHeader has the address that the caller dialed.
 const authorityHeader = ":authority"
 
+// clientHeader has the language of one of Google's clients. A proxy forwards or drops it, but replaces the user agent.
+const clientHeader = "x-goog-api-client"
+
 func hasUserAgent(ctx context.Context, part string) bool {
 	return slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "user-agent"), func(value string) bool { return strings.Contains(value, part) })
 }
@@ -58,7 +61,7 @@ func isProxied(ctx context.Context) bool {
 			return true
 		}
 	}
-	clientText := getHeader(ctx, "x-goog-api-client")
+	clientText := getHeader(ctx, clientHeader)
 	for language, library := range librariesByLanguage {
 		if strings.Contains(clientText, language) && !hasUserAgent(ctx, library) {
 			return true
@@ -83,14 +86,30 @@ func isLoopbackCaller(ctx context.Context) bool {
 	return net.ParseIP(callerHost).IsLoopback()
 }
 
+// hasClientLanguage reports whether clientHeader names a language of librariesByLanguage. Without one,
+// isProxied cannot distinguish the caller from a proxy that is built on gRPC and drops that header.
+func hasClientLanguage(ctx context.Context) bool {
+	clientText := getHeader(ctx, clientHeader)
+	for language := range librariesByLanguage {
+		if strings.Contains(clientText, language) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Server) hasExclusiveAddress(ctx context.Context) bool {
+	authority := getHeader(ctx, authorityHeader)
+	return slices.ContainsFunc(s.exclusiveAddresses, func(address string) bool { return strings.EqualFold(address, authority) })
+}
+
 // isDirect reports whether the caller has its own HTTP/2 connection, to an address that reaches no other gateway.
 // Beyond loopback, only the operator knows that.
 func (s *Server) isDirect(ctx context.Context) bool {
-	authority := getHeader(ctx, authorityHeader)
-	if slices.ContainsFunc(s.exclusiveAddresses, func(address string) bool { return strings.EqualFold(address, authority) }) {
+	if s.hasExclusiveAddress(ctx) {
 		return !isProxied(ctx)
 	}
-	return isLoopbackCaller(ctx) && pingconn.GetConn(ctx).IsOwnAddress(authority) && hasOwnConnection(ctx)
+	return isLoopbackCaller(ctx) && pingconn.GetConn(ctx).IsOwnAddress(getHeader(ctx, authorityHeader)) && hasOwnConnection(ctx)
 }
 
 // checkRecordedCaller refuses a caller without cookies, unless each of its resends will find the records of package pending.
@@ -102,6 +121,9 @@ func (s *Server) checkRecordedCaller(ctx context.Context) error {
 	case !s.isDirect(ctx):
 		return status.Errorf(codes.FailedPrecondition, prefix+"it dialed %.300q, which may reach other gateways or an HTTP/2 proxy. "+
 			"If it reaches only this gateway, without such a proxy, start the gateway with --exclusive-address %.300s", authority, authority)
+	case !s.hasExclusiveAddress(ctx) && !hasClientLanguage(ctx):
+		return status.Errorf(codes.FailedPrecondition, prefix+"it names no language in %s, so it may be a gRPC proxy. "+
+			"If no proxy dials this gateway, start the gateway with --exclusive-address %.300s", clientHeader, authority)
 	case s.stateLifetime == StateOutlivesNoCaller || s.stateLifetime == StateOutlivesLoopbackCallers && !isLoopbackCaller(ctx):
 		return status.Error(codes.FailedPrecondition, prefix+"the gateway's default state directory can be lost while the client runs. "+
 			"Start the gateway with a --state-dir on a persistent volume")

@@ -71,8 +71,9 @@ func TestWriteWithoutACookieIsRefusedOnAnUndeclaredPath(t *testing.T) {
 		local := dialUndeclared("local", func(listener net.Listener) net.Listener { return loopbackListener{listener} })
 		requireStatus(t, codes.FailedPrecondition, "--exclusive-address remote:3", remote.mutateRow(t.Context(), "k1", putText))
 		requireStatus(t, codes.FailedPrecondition, "HTTP/2 proxy", local.mutateRow(withPythonHeader(t.Context()), "k1", putText))
+		requireStatus(t, codes.FailedPrecondition, "--exclusive-address local:3", local.mutateRow(t.Context(), "k1", putText))
 		require.Empty(t, f.readValues(t, ""))
-		require.NoError(t, local.mutateRow(t.Context(), "k1", putText))
+		require.NoError(t, local.mutateRow(metadata.AppendToOutgoingContext(t.Context(), clientHeader, "gl-go/1.25.0"), "k1", putText))
 	})
 }
 

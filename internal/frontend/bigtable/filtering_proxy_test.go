@@ -5,14 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/types/known/emptypb"
-
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestWriteThroughALoopbackProxyWithoutGoogleHeadersIsRefused(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		listener, err := f.Fabric.GetHost("local").Listen("local:3")
 		require.NoError(t, err)
@@ -37,6 +35,7 @@ func TestWriteThroughALoopbackProxyWithoutGoogleHeadersIsRefused(t *testing.T) {
 		go func() { _ = proxy.Serve(proxyListener) }()
 		defer proxy.Stop()
 		err = f.dialAdapter("proxy:3").mutateRow(withPythonHeader(t.Context()), "k1", putText)
-		openbug.RequireCorrect(t, err != nil, "the write applied, although the proxy confirms its reply")
+		requireStatus(t, codes.FailedPrecondition, "--exclusive-address local:3", err)
+		require.Empty(t, f.readValues(t, ""))
 	})
 }

@@ -61,7 +61,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&f.stateDirectory, "state-dir", "", "`DIRECTORY` that outlives the process, for the writes of clients without cookies, such as Python and Node "+
 		"(default: $STATE_DIRECTORY, /dev/shm in Kubernetes, or ~/.local/state/regiondb)")
 	flags.StringSliceVar(&f.exclusiveAddresses, "exclusive-address", nil, "`HOST:PORT` that reaches only this gateway, without an HTTP/2 proxy, "+
-		"so that Python and Node clients may write through it from beyond loopback; repeatable")
+		"so that cbt may write through it, and Python and Node clients also from beyond loopback; repeatable")
 	flags.BoolVar(&f.hasSingleProxy, "single-proxy", false, "declare that no call passes more than one HTTP/2 proxy, "+
 		"so that increments, conditional writes and administrative changes may pass it")
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)

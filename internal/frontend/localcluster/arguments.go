@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"cmp"
+	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -24,7 +25,9 @@ func (c *Cluster) buildArguments(current *description, node *Node) []string {
 		arguments = append(arguments, "--memory-mib", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)))
 	}
 	if node.Role == RoleGateway {
-		return append(arguments, "--listen", node.Address, "--postgres-listen", current.PostgresAddress, "--cluster", strings.Join(current.Seeds, ","))
+		_, port, _ := net.SplitHostPort(node.Address)
+		return append(arguments, "--listen", node.Address, "--exclusive-address", node.Address+",localhost:"+port,
+			"--postgres-listen", current.PostgresAddress, "--cluster", strings.Join(current.Seeds, ","))
 	}
 	arguments = append(arguments, "--name", node.Name, "--machine-id", node.Name, "--data-dir", node.DataDirectory,
 		"--peer-listen", node.Peer.Listen, "--http-listen", node.HTTPAddress)

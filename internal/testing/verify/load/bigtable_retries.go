@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
@@ -95,6 +97,8 @@ type attemptFunc func(ctx context.Context, stub bigtablepb.BigtableClient, optio
 
 // repeatAttempts returns an error of the kinds of package client.
 func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempotent bool, attempt attemptFunc) error {
+	// Without a language, a write without a cookie or token would need --exclusive-address on loopback too.
+	ctx = metadata.AppendToOutgoingContext(ctx, "x-goog-api-client", "gl-go/"+strings.TrimPrefix(runtime.Version(), "go"))
 	if c.isProxied && isIdempotent { // Any other call would need a gateway with --single-proxy.
 		ctx = metadata.AppendToOutgoingContext(ctx, "via", "2.0 proxy")
 	}
