@@ -14,7 +14,7 @@ Google's clients date writes by their own clocks. After a native put, an increme
 | Is the version concurrent? | If its record is not visible yet, it was not acknowledged before the call. The write may then precede it, unless that record or a later one [has read its row](bug-L2388-pending-increment-hides-write.md). |
 | Has a client dated the version? | Yes, if it is above the region's bound of server timestamps, or in the server's cache of 114,688 hashes of such cells. Otherwise the write is refused. |
 
-The bound is in the manifest, and a flag in each log record restores it at a replay. So a region with only client timestamps refuses nothing and reads nothing, also after a move, split, merge or failover. Release 0.6.0 ignores both, and a manifest that it has flushed falls back to the region's clock. No cluster version is needed.
+The bound is in the manifest, and a flag in each log record restores it at a replay. So a region with only client timestamps refuses nothing and reads nothing, also after a move, split, merge or failover. Release 0.6.0 ignores both, and a manifest that it has flushed or [merged](bug-L2500-merge-by-earlier-release-drops-bound.md) falls back to the region's clock. No cluster version is needed.
 
 ## Rejected, by reasoning
 
@@ -45,7 +45,6 @@ The engine's time for a row of eight cells, in three alternating runs on one cor
 The read of the columns, which only a write below the bound needs, was not timed.
 
 - A program with correct clocks that writes one column concurrently with both kinds of timestamp now gets some refusals. The manual of 0.6.0 advised against that. [B52](bug-B52-move-fails-rounded-write.md) therefore has no fix.
-- If a server of 0.6.0 merges two regions that have a bound, it can keep only the left one. A write can then be hidden as in that release.
 - A deliberate timestamp of the last 10 s below a server timestamp is refused.
 - In a region with both kinds, a lower client timestamp is refused if the higher one has left the cache, or is known only to a previous owner.
 - A caller on another machine than its gateway, with a clock over 10 s behind, looks like one that writes history.

@@ -121,10 +121,12 @@ type Manifest struct {
 	FreezeTime int64 `protobuf:"varint,30,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
 	// Absent unless the table has had a change retention. In a snapshot part it starts at time_mark.
 	ChangeLog *ChangeLog `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
-	// The server has dated no cell of the files above server_timestamp_bound. That holds only while
-	// server_timestamp_bound_mark equals timestamp_mark, because releases up to 0.6.0 change neither.
-	ServerTimestampBound     int64 `protobuf:"varint,44,opt,name=server_timestamp_bound,json=serverTimestampBound,proto3" json:"server_timestamp_bound,omitempty"`
-	ServerTimestampBoundMark int64 `protobuf:"varint,45,opt,name=server_timestamp_bound_mark,json=serverTimestampBoundMark,proto3" json:"server_timestamp_bound_mark,omitempty"`
+	// The server has dated no cell of the files above server_timestamp_bound. Releases up to 0.6.0 copy that field and the
+	// next three unchanged, so it holds only while those equal timestamp_mark and the id of the last of files.
+	ServerTimestampBound                int64  `protobuf:"varint,44,opt,name=server_timestamp_bound,json=serverTimestampBound,proto3" json:"server_timestamp_bound,omitempty"`
+	ServerTimestampBoundMark            int64  `protobuf:"varint,45,opt,name=server_timestamp_bound_mark,json=serverTimestampBoundMark,proto3" json:"server_timestamp_bound_mark,omitempty"`
+	ServerTimestampBoundFileIncarnation uint64 `protobuf:"varint,46,opt,name=server_timestamp_bound_file_incarnation,json=serverTimestampBoundFileIncarnation,proto3" json:"server_timestamp_bound_file_incarnation,omitempty"`
+	ServerTimestampBoundFileNumber      uint64 `protobuf:"varint,47,opt,name=server_timestamp_bound_file_number,json=serverTimestampBoundFileNumber,proto3" json:"server_timestamp_bound_file_number,omitempty"`
 	// The region's clock at the last flushed or ingested deletion or restore. Releases up to 0.6.0 do not advance it.
 	LastDeletionTimestamp int64 `protobuf:"varint,60,opt,name=last_deletion_timestamp,json=lastDeletionTimestamp,proto3" json:"last_deletion_timestamp,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -318,6 +320,20 @@ func (x *Manifest) GetServerTimestampBound() int64 {
 func (x *Manifest) GetServerTimestampBoundMark() int64 {
 	if x != nil {
 		return x.ServerTimestampBoundMark
+	}
+	return 0
+}
+
+func (x *Manifest) GetServerTimestampBoundFileIncarnation() uint64 {
+	if x != nil {
+		return x.ServerTimestampBoundFileIncarnation
+	}
+	return 0
+}
+
+func (x *Manifest) GetServerTimestampBoundFileNumber() uint64 {
+	if x != nil {
+		return x.ServerTimestampBoundFileNumber
 	}
 	return 0
 }
@@ -924,7 +940,8 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xb4\t\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xd6\n" +
+	"\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -952,7 +969,9 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
 	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\x124\n" +
 	"\x16server_timestamp_bound\x18, \x01(\x03R\x14serverTimestampBound\x12=\n" +
-	"\x1bserver_timestamp_bound_mark\x18- \x01(\x03R\x18serverTimestampBoundMark\x126\n" +
+	"\x1bserver_timestamp_bound_mark\x18- \x01(\x03R\x18serverTimestampBoundMark\x12T\n" +
+	"'server_timestamp_bound_file_incarnation\x18. \x01(\x04R#serverTimestampBoundFileIncarnation\x12J\n" +
+	"\"server_timestamp_bound_file_number\x18/ \x01(\x04R\x1eserverTimestampBoundFileNumber\x126\n" +
 	"\x17last_deletion_timestamp\x18< \x01(\x03R\x15lastDeletionTimestamp\"\x80\x03\n" +
 	"\tChangeLog\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12\x1d\n" +

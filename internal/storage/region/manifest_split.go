@@ -39,6 +39,7 @@ func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
 	// The compaction that follows a split finds out which halves have rows.
 	clipped.HasHeldRows = false
 	clearFinishedSchemaChange(clipped)
+	storeServerTimestampBound(clipped, getServerTimestampBound(manifest))
 	return clipped
 }
 

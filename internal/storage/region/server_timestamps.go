@@ -15,15 +15,28 @@ import (
 
 // getServerTimestampBound returns a timestamp above which the server has dated no cell of the files of manifest.
 func getServerTimestampBound(manifest *pb.Manifest) int64 {
-	if manifest.ServerTimestampBoundMark != manifest.TimestampMark {
+	// A flush by release 0.6.0 changes the mark. Its merge may keep the left region's, but appends the right one's files.
+	lastFile := getLastFile(manifest)
+	hasSameFile := manifest.ServerTimestampBoundFileIncarnation == lastFile.GetIncarnation() && manifest.ServerTimestampBoundFileNumber == lastFile.GetNumber()
+	if manifest.ServerTimestampBoundMark != manifest.TimestampMark || !hasSameFile {
 		return manifest.TimestampMark
 	}
 	return manifest.ServerTimestampBound
 }
 
-// storeServerTimestampBound must follow each change of the manifest's TimestampMark, or that is the bound.
+// storeServerTimestampBound must follow each change of the manifest's TimestampMark or Files, or that mark is the bound.
 func storeServerTimestampBound(manifest *pb.Manifest, bound int64) {
 	manifest.ServerTimestampBound, manifest.ServerTimestampBoundMark = bound, manifest.TimestampMark
+	lastFile := getLastFile(manifest)
+	manifest.ServerTimestampBoundFileIncarnation, manifest.ServerTimestampBoundFileNumber = lastFile.GetIncarnation(), lastFile.GetNumber()
+}
+
+// getLastFile returns nil for a manifest without files.
+func getLastFile(manifest *pb.Manifest) *pb.StoredFile {
+	if len(manifest.Files) == 0 {
+		return nil
+	}
+	return manifest.Files[len(manifest.Files)-1].File
 }
 
 // getServerTimestampBound covers the files and the records. The caller holds the mutex.

@@ -14,6 +14,11 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "OriginOfTimestamps",
 	},
 	{
+		"a merge by an earlier release invalidates the bound of server timestamps",
+		"storage/region/server_timestamps.go", "|| !hasSameFile", "&& hasSameFile",
+		"storage/region", "ServerTimestampBound",
+	},
+	{
 		"no write precedes a pending one that has read its row",
 		"storage/region/server_timestamps.go", ", r.lastReadingTimestamp)", ")",
 		"frontend/bigtable", "BelowAConcurrent",
