@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** The cluster id and the table id identified a history, and a clone has both.
 - **Fix:** Each start of the coordinators already begins a random epoch, and the metastore keeps the revision at which each one ended. Manifests and segments now record an epoch and a revision. A backup or a follower writes nothing unless its cluster has passed through the newest backup of its table, and the claims and ends of branches after that.
 - **Rejected:** A new source name for the cluster that finds foreign objects: if that is the original, `restore` of the known name returns the clone. Machine ids or addresses: a reboot or a move changes the first, and a clone has the second. Keeping a backup of each epoch: every restart would defeat `--keep`.
-- **Cost:** A backup lists the segments, and reads the last one of each branch. A follower makes one more call to the leader every 3 s. A cluster that was reverted to images needs a new location. Nothing distinguishes an original from its copy: if the clone writes first, the original is refused, with the name of the object. Two that check at the same moment, copies of running memory, and objects or leaders of 0.6.0 are not detected.
+- **Cost:** A backup lists the segments, and reads the last one of each branch. A follower makes one more call to the leader for each segment (L2445). A cluster that was reverted to images needs a new location. Nothing distinguishes an original from its copy: if the clone writes first, the original is refused, with the name of the object. Two that check at the same moment, copies of running memory, and objects or leaders of 0.6.0 are not detected.
 - **Test:** `TestObjectsFromCopyOfTheDisksAreNotContinued`.

@@ -6,10 +6,15 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// CheckPosition returns the current position, and whether the history has passed through earlier. Unlike
+// positionMarkKey is rewritten for each position, because writes of rows advance no revision.
+const positionMarkKey = "cluster/position-mark"
+
+// CheckPosition returns a new position, and whether the history has passed through earlier. Unlike
 // a HistoryGuard, it accepts no unknown epoch after a forced start: a copy of the disks can be started so too.
 func (s *Store) CheckPosition(ctx context.Context, earlier Position) (current Position, isInHistory bool, _ error) {
-	result, err := CommitTxn(ctx, s.kv, &Txn{Reads: []string{epochKey, FormatKey(endedEpochPrefix, earlier.EpochID), forcedStartKey}})
+	result, err := CommitTxn(ctx, s.kv, &Txn{
+		Puts: []*Entry{NewPut(positionMarkKey, &pb.Empty{})}, Reads: []string{epochKey, FormatKey(endedEpochPrefix, earlier.EpochID), forcedStartKey},
+	})
 	if err != nil {
 		return current, false, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -52,9 +53,11 @@ func Create(ctx context.Context, cluster *client.Client, tableName string, store
 		if err := cmp.Or(checkSourceHistory(ctx, cluster, store, formatSource(manifest.ClusterId, tableName)), assignBackupTime(earlierBackups, manifest)); err != nil {
 			return err
 		}
-		if manifest.HistoryPosition, err = checkHistory(ctx, cluster, nil, ""); err != nil {
+		var position consumer.HistoryPosition
+		if err := position.Advance(ctx, cluster); err != nil {
 			return err
 		}
+		manifest.HistoryPosition = &pb.HistoryPosition{EpochId: position.EpochID, Revision: position.Revision}
 		created, err = s.writeBackup(ctx, manifest)
 		return err
 	})

@@ -57,8 +57,6 @@ type follower struct {
 	schemaVersion atomic.Uint64
 	// clusterTime is the last answer of a coordinator leader, or nil.
 	clusterTime atomic.Pointer[consumer.ClusterTime]
-	// historyPosition is nil until a leader has reported one.
-	historyPosition atomic.Pointer[historyPosition]
 	// hasLeader is set if the last call of fetchClusterTime succeeded.
 	hasLeader atomic.Bool
 }
@@ -99,7 +97,7 @@ func Follow(ctx context.Context, cluster *client.Client, tableName string, store
 		backups.Wait()
 	}
 	if consumer.IsGap(err) {
-		return fmt.Errorf("%w; %v cannot be continued without a gap: run this command once without --follow, and then again with it", err, store)
+		return fmt.Errorf("%w; %v cannot be continued without a gap: run this command once without --follow, and then again with it; if that backup is refused, use another location", err, store)
 	}
 	return err
 }
@@ -113,12 +111,7 @@ func (f *follower) fetchClusterTime(ctx context.Context) {
 	if err == nil {
 		f.clusterTime.Store(&now)
 	}
-	if f.hasLeader.Store(err == nil); err != nil {
-		return
-	}
-	if position, _ := checkHistory(ctx, f.cluster, nil, ""); position != nil {
-		f.historyPosition.Store(&historyPosition{position.EpochId, position.Revision})
-	}
+	f.hasLeader.Store(err == nil)
 }
 
 func describeFollowedTable(ctx context.Context, cluster *client.Client, tableName string) (client.TableInfo, error) {
@@ -200,7 +193,7 @@ func (f *follower) startTree(base *pb.BackupManifest) {
 	for index := range cursor.Positions {
 		cursor.Positions[index].Time = startTime
 	}
-	f.header = segmentHeader{Cursor: cursor}
+	f.header = segmentHeader{Cursor: cursor, HistoryPosition: consumer.HistoryPosition{EpochID: base.HistoryPosition.GetEpochId(), Revision: base.HistoryPosition.GetRevision()}}
 	f.next = segment{sourceHash: hashSource(formatID(base)), tableID: cursor.TableID, startTime: startTime}
 	f.Monitor.SetWatermark(startTime)
 }
@@ -322,8 +315,8 @@ func (f *follower) writeSegment(ctx context.Context) error {
 		f.header.SkippedTimes = consumer.UniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))
 		f.header.ExpiryFreezes = now.ExpiryFreezes
 	}
-	if position := f.historyPosition.Load(); position != nil {
-		f.header.HistoryPosition = *position
+	if err := f.header.HistoryPosition.AdvanceIfAvailable(ctx, f.cluster); err != nil {
+		return describeOtherHistory(err, "the last segment")
 	}
 	content, err := encodeSegment(f.header, f.entries)
 	if err != nil {

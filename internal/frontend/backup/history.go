@@ -7,34 +7,17 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// A copy of a cluster's disks has the same cluster and table ids. So manifests and segments record
-// a position in the history of the metastore, and only a cluster that has passed through it continues them.
-
-// historyPosition is a pb.HistoryPosition in a segment.
-type historyPosition struct {
-	EpochID  uint64 `json:"epoch_id,string"`
-	Revision int64  `json:"revision,string"`
-}
-
-// checkHistory returns the cluster's current position, or nil if its leader has a release up to 0.6.0.
-// It fails unless the cluster has passed through earlier, which may be nil, and is that of the object objectName.
-func checkHistory(ctx context.Context, cluster *client.Client, earlier *pb.HistoryPosition, objectName string) (*pb.HistoryPosition, error) {
-	request := &pb.HistoryPosition{EpochId: earlier.GetEpochId(), Revision: earlier.GetRevision()}
-	response, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_CheckHistory{CheckHistory: request}})
-	switch {
-	case errors.Is(err, client.ErrInvalid):
-		return nil, nil
-	case err == nil && !response.GetHistoryCheck().GetIsInHistory():
-		return nil, fmt.Errorf("%s is from a state that this cluster has never had: one of the two runs on a copy of the other's disks, or on older disks; back up to another location", objectName)
-	default:
-		return response.GetHistoryCheck().GetCurrent(), err
+// describeOtherHistory names the object whose position has caused a consumer.ErrOtherHistory.
+func describeOtherHistory(err error, objectName string) error {
+	if errors.Is(err, consumer.ErrOtherHistory) {
+		return fmt.Errorf("%s %w; back up to another location", objectName, err)
 	}
+	return err
 }
 
 // checkSourceHistory refuses to continue a source unless the cluster has passed through its newest
@@ -58,7 +41,8 @@ func checkSourceHistory(ctx context.Context, cluster *client.Client, store objec
 			if isUnreadable(err) {
 				continue
 			} else if err == nil {
-				_, err = checkHistory(ctx, cluster, manifest.HistoryPosition, stored.Name)
+				position := consumer.HistoryPosition{EpochID: manifest.HistoryPosition.GetEpochId(), Revision: manifest.HistoryPosition.GetRevision()}
+				err = describeOtherHistory(position.Advance(ctx, cluster), stored.Name)
 			}
 			if err != nil {
 				return err
@@ -78,7 +62,7 @@ func checkSourceHistory(ctx context.Context, cluster *client.Client, store objec
 			if isUnreadable(readErr) {
 				continue
 			} else if err = readErr; err == nil {
-				_, err = checkHistory(ctx, cluster, &pb.HistoryPosition{EpochId: header.HistoryPosition.EpochID, Revision: header.HistoryPosition.Revision}, stored.Name)
+				err = describeOtherHistory(header.HistoryPosition.Advance(ctx, cluster), stored.Name)
 			}
 		}
 		hasCheckedChild[stored.parentID] = true

@@ -2,13 +2,19 @@ package backup
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 // startEpoch does to the metastore what a start of all coordinators does.
@@ -54,4 +60,30 @@ func TestObjectsFromCopyOfTheDisksAreNotContinued(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestEachSegmentHasNewPositionOfItsFollowersHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isReplaced atomic.Bool
+		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, CoordinatorCount: 1, Interceptor: memcluster.NewHistoryReplacer(&isReplaced)})
+		connection := cluster.OpenClient()
+		f := fixture{t, cluster, connection, connection.Table(sourceName), objectstore.Directory(t.TempDir())}
+		f.createSource()
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		stopFollower := f.startFollower(f.store, time.Hour)
+		time.Sleep(4 * segmentInterval)
+		isReplaced.Store(true)
+		tree, err := listSegments(f.Context(), f.store)
+		require.NoError(t, err)
+		var lastRevision int64
+		for _, stored := range tree {
+			header, _, err := readSegment(f.Context(), f.store, stored)
+			require.NoError(t, err)
+			require.Greater(t, header.HistoryPosition.Revision, lastRevision)
+			lastRevision = header.HistoryPosition.Revision
+		}
+		time.Sleep(2 * segmentInterval)
+		require.ErrorIs(t, stopFollower(), consumer.ErrOtherHistory)
+		require.Len(t, f.listObjects(segmentDirectory), len(tree))
+	})
 }

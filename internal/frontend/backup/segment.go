@@ -56,8 +56,8 @@ type segmentHeader struct {
 	ExpiryBound consumer.ExpiryBound `json:"expiry_bound,omitzero"`
 	// Definition is nil if a release up to 0.4.0 wrote the segment.
 	Definition *tableDefinition `json:"definition,omitempty"`
-	// HistoryPosition is the last one that a leader has reported. Releases up to 0.6.0 omit it.
-	HistoryPosition historyPosition `json:"history_position,omitzero"`
+	// HistoryPosition follows the changes, unless the cluster had no leader. Releases up to 0.6.0 omit it.
+	HistoryPosition consumer.HistoryPosition `json:"history_position,omitzero"`
 }
 
 // hashSource shortens the CLUSTER-TABLE of a backup's id.

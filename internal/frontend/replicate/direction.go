@@ -27,26 +27,36 @@ func checkDirection(ctx context.Context, source, destination *client.Client, sou
 	} else if sourceID == destinationID && sourceInfo.ID == destinationInfo.ID {
 		return fmt.Errorf("table %q %w in the destination, which is the source cluster %016x; %s", sourceInfo.Name, client.ErrAlreadyExists, sourceID, advice)
 	}
-	followed, err := readFollowedTable(ctx, destination, destinationInfo)
-	if followed.ClusterID != 0 && followed.ClusterID != sourceID {
+	stored, err := readCopyProgress(ctx, destination, destinationInfo)
+	if followed := stored.Applied; followed.ClusterID != 0 && followed.ClusterID != sourceID {
 		return fmt.Errorf("the copy of table %q follows cluster %016x, but the source is cluster %016x; %s; only a new copy can follow another cluster", sourceInfo.Name, followed.ClusterID, sourceID, advice)
-	} else if err != nil || destinationInfo.IsFollower {
+	} else if err != nil {
 		return err
+	} else if destinationInfo.IsFollower {
+		return describeOtherHistory(stored.SourcePosition.AdvanceIfAvailable(ctx, source))
 	}
-	if followed, err = readFollowedTable(ctx, source, sourceInfo); followed.ClusterID == destinationID && followed.TableID == destinationInfo.ID {
+	if stored, err = readCopyProgress(ctx, source, sourceInfo); stored.Applied.ClusterID == destinationID && stored.Applied.TableID == destinationInfo.ID {
 		return fmt.Errorf("table %q of the source is a copy of that of the destination; %s", sourceInfo.Name, advice)
 	}
 	return err
 }
 
-// readFollowedTable returns the cursor of a copy, or the zero value if the table is no copy or has lost its progress.
-func readFollowedTable(ctx context.Context, cluster *client.Client, info client.TableInfo) (client.ChangeCursor, error) {
+// describeOtherHistory takes nil or a consumer.ErrOtherHistory.
+func describeOtherHistory(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the copy %w; stop this command on a clone, or make a new copy of a source that was reverted", err)
+}
+
+// readCopyProgress returns the zero value if the table is no copy or has lost its progress.
+func readCopyProgress(ctx context.Context, cluster *client.Client, info client.TableInfo) (progress, error) {
 	if !info.IsFollower {
-		return client.ChangeCursor{}, nil
+		return progress{}, nil
 	}
 	stored, err := newProgressStore(cluster, info.Name, extension.GetFollower(info).Id).loadProgress(ctx)
 	if errors.Is(err, client.ErrDiscontinuity) {
-		return client.ChangeCursor{}, nil
+		return progress{}, nil
 	}
-	return stored.Applied, err
+	return stored, err
 }

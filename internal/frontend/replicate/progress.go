@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 )
 
 // ProgressTableName is the destination's table with one row for each copy.
@@ -39,6 +40,8 @@ type progress struct {
 	CreatorStartTime int64 `json:"creator_start_time,omitempty"`
 	// EarlierTTLs has, by family, the TTLs that the round raises.
 	EarlierTTLs map[string]time.Duration `json:"earlier_ttls,omitempty"`
+	// SourcePosition is that of the source up to historyInterval before the pending round. Releases up to 0.6.0 omit it.
+	SourcePosition consumer.HistoryPosition `json:"source_position,omitzero"`
 	// TimestampMark is the consumer.RaiseTimestampMark of all rounds, the pending one included.
 	// It is nil if a release up to 0.4.0 has stored the progress.
 	TimestampMark *int64 `json:"timestamp_mark,omitempty"`

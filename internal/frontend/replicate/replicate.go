@@ -180,6 +180,9 @@ func (r *replicator) followChanges(ctx context.Context, writer *copyWriter) erro
 	if err := r.applyRounds(ctx, writer, client.ChangeOptions{Follow: !r.IsOnce, Consumer: r.Monitor.Name}, 0); err != nil {
 		return err
 	}
+	if err := writer.checkSourceHistory(ctx); err != nil {
+		return err
+	}
 	return writer.storeFinalProgress(ctx)
 }
 

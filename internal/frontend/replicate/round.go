@@ -13,6 +13,9 @@ import (
 // finalStoreTimeout bounds the last store of the progress, which outlasts the context.
 const finalStoreTimeout = 2 * time.Second
 
+// historyInterval is the time after which a round checks the history of the source again.
+const historyInterval = 3 * time.Second
+
 // copyWriter applies rounds with one writer token. It is unusable after an error.
 type copyWriter struct {
 	// source finds a table by its name, and these identify the one that is copied.
@@ -28,6 +31,8 @@ type copyWriter struct {
 	// progress may be ahead of the stored one: the end of a round is stored with the start of the next.
 	progress  progress
 	lookahead deletionLookahead
+	// historyTime is that of the last checkSourceHistory.
+	historyTime time.Time
 }
 
 // repeatPendingRound completes the round that an earlier writer has begun. A shorter one would
@@ -50,7 +55,19 @@ func (w *copyWriter) repeatPendingRound(ctx context.Context) error {
 	return w.applyPendingRound(ctx, planRound(w.progress.ReplacedRanges, changes, *end, w.progress.HasAppliedRanges))
 }
 
+// checkSourceHistory fails if the source was reverted to disks that lack changes of the copy.
+func (w *copyWriter) checkSourceHistory(ctx context.Context) error {
+	err := w.progress.SourcePosition.AdvanceIfAvailable(ctx, w.sourceCluster)
+	w.historyTime = time.Now()
+	return describeOtherHistory(err)
+}
+
 func (w *copyWriter) applyRound(ctx context.Context, batch *client.ChangeBatch) error {
+	if time.Since(w.historyTime) >= historyInterval {
+		if err := w.checkSourceHistory(ctx); err != nil {
+			return err
+		}
+	}
 	plan := planRound(w.progress.ReplacedRanges, batch.Changes, batch.Cursor, false)
 	w.progress.TimestampMark = new(consumer.RaiseTimestampMark(w.progress.getTimestampMark(), batch.Changes))
 	w.progress.Pending, w.progress.HasAppliedRanges = &batch.Cursor, len(plan.rangeChanges) == 0
@@ -94,6 +111,7 @@ func (w *copyWriter) applyPendingRound(ctx context.Context, plan roundPlan) erro
 	}
 	w.progress = progress{
 		Applied: *w.progress.Pending, ReplacedRanges: plan.unfinished, TimestampMark: w.progress.TimestampMark, CreatorStartTime: w.progress.CreatorStartTime,
+		SourcePosition: w.progress.SourcePosition,
 	}
 	return nil
 }

@@ -1,12 +1,14 @@
 package replicate
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -34,5 +36,24 @@ func TestFirstCopyToEarlierClusterVersionIsRefusedBeforeItsTransfer(t *testing.T
 		f.destination.FinalizeUpgrade()
 		require.NoError(f, f.runOnce())
 		f.requireEqualTables()
+	})
+}
+
+func TestSourceWithAnotherHistoryChangesNoCopy(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		var isReplaced atomic.Bool
+		f.source = startSite(f.T, memcluster.Options{Interceptor: memcluster.NewHistoryReplacer(&isReplaced)})
+		require.NoError(f, f.source.client.CreateTable(f.Context(), client.TableSpec{Name: tableName, Families: []client.Family{{Name: "a"}}, ChangeRetention: time.Minute}))
+		f.putRow(f.source.table, "0", "first")
+		result := f.startProcess()
+		expectedRows := f.scanRows(f.destination.table)
+		isReplaced.Store(true)
+		time.Sleep(2 * historyInterval)
+		f.putRow(f.source.table, "1", "later")
+		time.Sleep(historyInterval)
+		require.Len(f, result, 1)
+		require.ErrorIs(f, <-result, consumer.ErrOtherHistory)
+		require.ErrorIs(f, f.runOnce(), consumer.ErrOtherHistory)
+		require.Equal(f, expectedRows, f.scanRows(f.destination.table))
 	})
 }
