@@ -1,20 +1,23 @@
 # Refusing writes that a server timestamp would hide
 
-**Decision.** A region refuses a Bigtable write whose timestamp is current, if the column's newest version is later, is visible, and may have a server timestamp. It replaces the check of one millisecond from [L35](bug-L35-rounding-hides-write.md).
+**Decision.** A region refuses a Bigtable write whose timestamp is current, if the column's newest version is later and may have a server timestamp. It replaces the check of one millisecond from [L35](bug-L35-rounding-hides-write.md).
 
 ## The problem
 
 Google's clients date writes by their own clocks. After a native put, an increment or a server timestamp, a clock that is 50 ms behind made 120 of 120 writes invisible ([L2015](bug-L2015-slow-clock-hides-write.md)). A region whose clock is ahead did the same to correct clocks ([L2016](bug-L2016-future-region-clock-hides-write.md)). Between two client timestamps, the higher must still win, as in Bigtable. But no stored cell shows who has dated it.
 
-## The three questions
+## The two questions
 
 | Question | Answer |
 | --- | --- |
 | Is the timestamp current? | It is at most 10 s behind cluster time, or behind the gateway's clock at the call's arrival. The second covers an application machine that is minutes behind, and a write that waits for a failover. |
-| Is the version concurrent? | If its record is not visible yet, it was not acknowledged before the call. The write may then precede it, unless that record or a later one [has read its row](bug-L2388-pending-increment-hides-write.md). |
 | Has a client dated the version? | Yes, if it is above the region's bound of server timestamps, or in the server's cache of 114,688 hashes of such cells. Otherwise the write is refused. |
 
 The bound is in the manifest, and a flag in each log record restores it at a replay. So a region with only client timestamps refuses nothing and reads nothing, also after a move, split, merge or failover. Release 0.6.0 ignores both, and a manifest that it has flushed or [merged](bug-L2500-merge-by-earlier-release-drops-bound.md) falls back to the region's clock. No cluster version is needed.
+
+## A wrong guess: exempting pending versions
+
+A version that is not visible yet was not acknowledged before the call, so the first design let the write "precede" it. But the write still applies after it, and four cases showed that: [a pending increment](bug-L2388-pending-increment-hides-write.md) has read the row, [the write's own condition](bug-L2480-conditional-write-is-hidden.md) has read the version, [its other cells](bug-L2481-half-of-mutation-is-hidden.md) follow the version's deletions, and [a batch](bug-L2485-later-entry-is-hidden.md) promises its order. The exemption is gone.
 
 ## Rejected, by reasoning
 
@@ -27,7 +30,7 @@ The bound is in the manifest, and a flag in each log record restores it at a rep
 
 ## Costs
 
-Google's Go client set one cell to `bigtable.Now()` in a loop for 6 s, while a native client wrote the same row. All clocks were right, and all processes shared three cores of a busy machine. Each figure is of one run; 0.6.0 refused none.
+Google's Go client set one cell to `bigtable.Now()` in a loop for 6 s, while a native client wrote the same row. All clocks were right, and all processes shared three cores of a busy machine. Each figure is of one run; 0.6.0 refused none. They were measured with the exemption of pending versions, so the first two are now lower bounds. Without it, a write that started together with a server-dated one of its column was refused in 419 of 1,101 races.
 
 | Native writes | Bigtable writers | Refused |
 | --- | --- | --- |

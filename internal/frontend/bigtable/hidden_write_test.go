@@ -167,35 +167,54 @@ func TestWriteIsNotHiddenAfterAStepOfClusterTime(t *testing.T) {
 	}
 }
 
-func TestWriteIsAcceptedBelowAConcurrentServerTimestampUnlessItsRowWasRead(t *testing.T) {
+func TestWriteIsRefusedBelowAPendingServerTimestamp(t *testing.T) {
 	newMutation := func() *client.Mutation { return client.NewMutation([]byte("k1")) }
 	for name, pending := range map[string]*client.Mutation{
 		"blind":       newMutation().Set("a", "q", []byte("server")),
+		"replacement": newMutation().DeleteRow().Set("a", "q", []byte("server")),
 		"increment":   newMutation().Increment("a", "q", 1),
 		"append":      newMutation().Append("a", "q", []byte("server")),
 		"conditional": newMutation().If(client.ColumnExists("a", "q")).Else().Set("a", "q", []byte("server")),
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				write, owner, results := formatSetNow("concurrent"), f.findOwner("k1"), make(chan error, 1)
-				require.NoError(t, f.mutateRow(t.Context(), "k1", deleteText))
+				const otherColumnText = `mutations { set_cell { family_name: "b" timestamp_micros: 1000 } }`
+				ctx, write, owner := t.Context(), formatSetNow("hidden"), f.findOwner("k1")
+				require.NoError(t, f.mutateRow(ctx, "k1", deleteText))
 				for name := range f.Servers {
 					f.Fabric.SetLinkDelay(owner, name, 50*time.Millisecond, 50*time.Millisecond)
 				}
 				time.Sleep(5 * time.Millisecond)
-				go func() { results <- getError(f.native.Mutate(t.Context(), pending)) }()
+				pendingResults, results := make(chan error, 1), make(chan error, 3)
+				go func() { pendingResults <- getError(f.native.Mutate(ctx, pending)) }()
 				time.Sleep(20 * time.Millisecond)
-				err := f.mutateRow(t.Context(), "k1", write)
-				require.NoError(t, <-results)
-				if name != "blind" {
-					requireStatus(t, codes.InvalidArgument, hiddenText, err)
-					return
+				require.Empty(t, pendingResults)
+				go func() { results <- f.mutateRow(ctx, "k1", write) }()
+				go func() { results <- f.mutateRow(ctx, "k1", write+otherColumnText) }()
+				go func() {
+					results <- getError(f.data.CheckAndMutateRow(ctx, parseMessage[bigtablepb.CheckAndMutateRowRequest](
+						`table_name: %q row_key: "k1" true_%s
+						predicate_filter { chain { filters { family_name_regex_filter: "a" } filters { column_qualifier_regex_filter: "q" } } }`, tableName, write)))
+				}()
+				for range cap(results) {
+					requireStatus(t, codes.InvalidArgument, hiddenText, <-results)
 				}
-				require.NoError(t, err)
-				require.Equal(t, []string{"server", "concurrent"}, f.readValues(t, ""))
+				require.NoError(t, <-pendingResults)
+				require.Len(t, f.readValues(t, ""), 1)
 			})
 		})
 	}
+}
+
+func TestEntryIsRefusedBelowAPendingServerTimestampOfItsBatch(t *testing.T) {
+	runInBothGranularities(t, func(t *testing.T, f *fixture) {
+		entries := formatEntry("k1", "mutations "+formatSetCell("first")) + formatEntry("k1", formatSetNow("second"))
+		time.Sleep(5 * time.Millisecond)
+		entryCodes, err := f.mutateRows(t.Context(), entries)
+		require.NoError(t, err)
+		require.Equal(t, []int32{int32(codes.OK), int32(codes.InvalidArgument)}, entryCodes)
+		require.Equal(t, []string{"first"}, f.readValues(t, ""))
+	})
 }
 
 func TestDeletionOfOnlyTheNewestVersionHidesNoWrite(t *testing.T) {

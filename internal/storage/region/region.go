@@ -80,8 +80,6 @@ type Region struct {
 	changeClock  changelog.Clock
 	// maxServerTimestamp is the part of getServerTimestampBound for the records.
 	maxServerTimestamp int64
-	// lastReadingTimestamp is that of this owner's last record whose effect depends on its row.
-	lastReadingTimestamp int64
 	// commitWait is how long a new record stays pending; see updateClockError.
 	commitWait time.Duration
 	// sourceClock is that of the table's pb.Follower.

@@ -77,15 +77,13 @@ func (r *Region) cacheClientCells(executed *write, operations []row.Operation, n
 	return hasClientTimestamps
 }
 
-// getCheckedTimes returns the argument of resolve.MayBeHidden for mutation, or the zero range if no operation is in it. A version
-// that is not visible yet is concurrent with mutation, which can therefore precede it, unless that write or a later
-// one has read its row without mutation. The caller holds the mutex.
+// getCheckedTimes returns the argument of resolve.MayBeHidden for mutation, or the zero range if no operation is in it. It covers
+// the versions that are not visible yet too, because mutation applies after them. The caller holds the mutex.
 func (r *Region) getCheckedTimes(mutation *row.Mutation, now *regionclock.WriteTime) row.TimeRange {
 	if mutation.Flags&row.HasRoundingCaller == 0 {
 		return row.TimeRange{}
 	}
-	orderedTimestamp := max(r.durable.GetReadPoint(), r.manifest.TimestampMark, r.lastReadingTimestamp)
-	current := row.TimeRange{Start: getMinCurrentTimestamp(mutation, now), End: min(r.getServerTimestampBound(), orderedTimestamp)}
+	current := row.TimeRange{Start: getMinCurrentTimestamp(mutation, now), End: r.getServerTimestampBound()}
 	var checked row.TimeRange
 	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := range operations {

@@ -123,9 +123,6 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 		}
 		operations, now, executed.readExpiryTime = resolved.operations, resolved.time, resolved.readExpiryTime
 		built.RecordTime, built.result, requested = now.RecordTime, resolved.result, resolved.requested
-		if resolve.NeedsRead(executed.mutation) {
-			r.lastReadingTimestamp = now.Timestamp
-		}
 	}
 	built.hasClientTimestamps = r.cacheClientCells(executed, requested, &now)
 	if r.milliseconds.observeWrite(executed, operations, now) {

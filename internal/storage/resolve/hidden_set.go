@@ -8,7 +8,7 @@ import (
 )
 
 // MayBeHidden reports whether operation sets a cell at an explicit timestamp within checkedTimes. Those
-// are the current times below the highest visible server timestamp. The zero range has none.
+// are the current times below the highest server timestamp. The zero range has none.
 func MayBeHidden(operation *row.Operation, checkedTimes row.TimeRange) bool {
 	return operation.Kind == row.SetCell && operation.HasExplicitTimestamp() && operation.Timestamp >= checkedTimes.Start && operation.Timestamp < checkedTimes.End
 }

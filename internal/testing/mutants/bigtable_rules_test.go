@@ -19,9 +19,9 @@ var bigtableMutants = []mutant{
 		"storage/region", "ServerTimestampBound",
 	},
 	{
-		"no write precedes a pending one that has read its row",
-		"storage/region/server_timestamps.go", ", r.lastReadingTimestamp)", ")",
-		"frontend/bigtable", "BelowAConcurrent",
+		"a pending server timestamp hides no write",
+		"storage/region/server_timestamps.go", "End: r.getServerTimestampBound()}", "End: min(r.getServerTimestampBound(), r.durable.GetReadPoint())}",
+		"frontend/bigtable", "BelowAPending",
 	},
 	{
 		"the clock of the gateway marks a current timestamp",
