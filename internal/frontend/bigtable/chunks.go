@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 const (
@@ -48,6 +49,11 @@ const (
 // chunkWriter packs rows into ReadRowsResponse messages.
 type chunkWriter struct {
 	*sendQueue
+	// unsentLimit, unless it is zero, refuses the first message of a read whose connection exceeds its share of that many bytes.
+	// Such reads would otherwise keep their reservations, and delay those of other connections.
+	unsentLimit int64
+	// refusal is set once rows have been dropped, so that no later row or position follows them.
+	refusal error
 	// chunks is the encoding of the next message.
 	chunks []byte
 	// timestampField encodes timestamp, which most cells of a row share.
@@ -214,10 +220,18 @@ func appendField(buffer []byte, tag byte, value []byte) []byte {
 
 func (w *chunkWriter) flushChunks() error {
 	if len(w.chunks) == 0 {
-		return nil
+		return w.refusal
 	}
 	message := w.chunks
 	w.chunks = nil
+	if w.totalBytes == 0 && w.unsentLimit > 0 && pingconn.GetUnsentBytes(w.stream.Context()).ExceedsShare(w.unsentLimit) {
+		w.refusal = errUnsentReplies
+	}
+	if w.refusal != nil {
+		dropped := message // The pointer escapes, so message would be allocated for each call.
+		putMessageBuffer(&dropped)
+		return w.refusal
+	}
 	if len(message) <= maxCopiedMessageBytes {
 		pooled := message
 		message = append(make([]byte, 0, max(len(pooled), minPooledBytes)), pooled...)

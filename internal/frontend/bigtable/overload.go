@@ -37,7 +37,8 @@ const (
 var (
 	errTooManyCalls     = status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
 	tooManyCallsRefusal = newRefusal(errTooManyCalls)
-	unsentRefusal       = newRefusal(status.Error(codes.Unavailable, "the connection has too many replies that its caller has not read"))
+	errUnsentReplies    = status.Error(codes.Unavailable, "the connection has too many replies that its caller has not read")
+	unsentRefusal       = newRefusal(errUnsentReplies)
 	shedReadRefusal     = newRefusal(status.Error(codes.ResourceExhausted, "the gateway is overloaded"))
 	// The headers of a write do not show whether an earlier attempt has applied.
 	shedWriteRefusal = newRefusal(markOutcomeUnknown(errors.New("the gateway is overloaded")))

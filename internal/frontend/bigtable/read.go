@@ -74,7 +74,7 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 		}
 	}
 	r.batchSize, r.reservation, r.writer.sendQueue = multiGetSize, s.budget.Work.NewReservation(), newSendQueue(stream)
-	r.progress, r.writer.callMemory = newReadProgress(ctx, ranges), &r.reservation
+	r.progress, r.writer.callMemory, r.writer.unsentLimit = newReadProgress(ctx, ranges), &r.reservation, getUnsentLimit(s.budget)
 	defer r.releaseMemory(ctx)
 	// The rows before an error are sent too, so that a retry continues after them.
 	err = cmp.Or(preventRetry(ctx, r.readRanges(ctx, ranges)), r.writer.flushChunks())

@@ -147,8 +147,10 @@ func getUnsentLimit(budget *admission.Budget) int64 { return budget.CapacityByte
 
 // releaseMemory ends the call. gRPC keeps unread messages after that, so they must be charged to the connection.
 func (r *rowReader) releaseMemory(ctx context.Context) {
-	if r.writer.totalBytes > sendQuotaBytes || !pingconn.TryChargeReply(ctx, int32(r.writer.queuedBytes.Load()), getUnsentLimit(r.budget)) {
+	if r.writer.totalBytes > sendQuotaBytes {
 		_ = r.waitForCaller(ctx) // It fails only if the stream has ended, which frees the messages.
+	} else {
+		pingconn.ChargeReply(ctx, int32(r.writer.queuedBytes.Load()))
 	}
 	r.releaseScratch()
 	r.reservation.Release()

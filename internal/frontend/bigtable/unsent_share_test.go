@@ -45,3 +45,36 @@ func TestUnreadRepliesFillMostOfTheirShareAndRefuseNoIncrement(t *testing.T) {
 		require.Greater(t, countsByCode[codes.OK]*valueBytes, shareBytes/2)
 	})
 }
+
+func TestAdmittedReadsOfAStoppedCallerDelayNoOtherRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const valueBytes, getCount = 30_000, 400
+		budget := admission.NewBudget(24 << 20)
+		gateway, address := f.startAdapterWithConfig("small", Config{StateDirectory: t.TempDir(), Budget: budget})
+		stopped, _ := f.dialFrom("stopped", address, grpc.WithStaticConnWindowSize(64<<10))
+		require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell(strings.Repeat("x", valueBytes))))
+		require.Len(t, stopped.readValues(t, ""), 1)
+		f.Fabric.Block("small", "stopped")
+		f.Fabric.SetLinkDelay("small", f.findOwner("k1"), 10*time.Millisecond, 10*time.Millisecond) // All calls arrive before the first reply.
+		var streams []bigtablepb.Bigtable_ReadRowsClient
+		for range getCount {
+			stream, err := stopped.data.ReadRows(t.Context(), parseMessage[bigtablepb.ReadRowsRequest](`table_name: %q rows { row_keys: "k1" }`, tableName))
+			require.NoError(t, err)
+			streams = append(streams, stream)
+		}
+		time.Sleep(2 * time.Second)
+		require.Zero(t, gateway.sumReservedBytes())
+		require.Len(t, f.dialAdapter(address).readValues(t, ""), 1)
+		f.Fabric.Heal()
+		var heldBytes int64
+		for _, stream := range streams {
+			if responses, err := receiveAll(stream, nil); err == nil {
+				heldBytes += int64(len(decodeCells(responses)[0].value))
+			} else {
+				requireStatus(t, codes.Unavailable, "has not read", err)
+				require.Empty(t, responses)
+			}
+		}
+		require.Less(t, heldBytes, getUnsentLimit(budget))
+	})
+}

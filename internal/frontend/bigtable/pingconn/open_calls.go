@@ -40,15 +40,13 @@ func EndCall(ctx context.Context) {
 	GetConn(ctx).filter.chargeStream(GetStreamID(ctx), endedStreamBytes, true)
 }
 
-// TryChargeReply adds the queued messages of the call with ctx to UnsentBytes, unless those exceed their share of limitBytes.
-func TryChargeReply(ctx context.Context, byteCount int32, limitBytes int64) bool {
-	calls := &GetConn(ctx).filter.openCalls
-	if calls.getUnsentBytes().ExceedsShare(limitBytes) {
-		return false
-	}
-	calls.chargeStream(GetStreamID(ctx), byteCount, false)
-	return true
+// ChargeReply adds the queued messages of the call with ctx to UnsentBytes.
+func ChargeReply(ctx context.Context, byteCount int32) {
+	GetConn(ctx).filter.chargeStream(GetStreamID(ctx), byteCount, false)
 }
+
+// GetUnsentBytes describes the connection of the call with ctx.
+func GetUnsentBytes(ctx context.Context) UnsentBytes { return GetConn(ctx).filter.getUnsentBytes() }
 
 func (o *openCalls) getUnsentBytes() UnsentBytes {
 	return UnsentBytes{o.unsentBytes.Load(), o.totalUnsentBytes.Load()}
