@@ -21,6 +21,7 @@ func TestNewStatementsSeeANewSchemaAtOnce(t *testing.T) {
 		for _, exchanges := range [][]messages{
 			{{&pgproto3.Query{String: text}}},
 			{{&pgproto3.Query{String: "SELECT 1; " + text}}},
+			{{&pgproto3.Query{String: text + " LIMIT 0"}}},
 			{{&pgproto3.Query{String: "COPY (" + text + ") TO STDOUT (FORMAT csv, HEADER)"}}},
 			{{&pgproto3.Query{String: "BEGIN; DECLARE c CURSOR FOR " + text + "; FETCH c"}}},
 			{{&pgproto3.Query{String: "DECLARE c CURSOR WITH HOLD FOR " + text + "; FETCH c"}}},

@@ -19,7 +19,7 @@ type execution struct {
 	// subqueryResults has recent results of correlated subqueries, and subqueryMemory their size.
 	subqueryResults map[subqueryCall]subqueryResult
 	subqueryMemory  memoryAccount
-	// scannedTables has the mask of each table whose scan has begun.
+	// scannedTables has the mask of each table whose schema and id a server has accepted.
 	scannedTables uint64
 	memory        *memoryBudget
 }

@@ -81,13 +81,19 @@ func (g *scanGroups) listKeys(omittedKey *expression) []serverOperand {
 }
 
 func (n *scanNode) readRows(x *execution, omittedKey *expression, emit func([]schema.Value) bool) bool {
-	x.scannedTables |= n.mask
-	for row, err := range n.database.SelectRows(x.Context.Context, n.name, n.id, n.buildSelect(x, omittedKey)) {
+	query := n.buildSelect(x, omittedKey)
+	for row, err := range n.database.SelectRows(x.Context.Context, n.name, n.id, query) {
 		if err != nil {
 			panic(convertClientError(x.Context.Context, err))
 		}
+		x.scannedTables |= n.mask
 		if x.CheckCanceled(); !emit(row) {
 			return false
+		}
+	}
+	if x.scannedTables&n.mask == 0 {
+		if plan, err := aggregate.NewPlan(query); err == nil && len(plan.Ranges) > 0 { // Without ranges, no request was sent.
+			x.scannedTables |= n.mask
 		}
 	}
 	return true

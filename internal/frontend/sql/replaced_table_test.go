@@ -1,8 +1,10 @@
 package sql
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -61,5 +63,28 @@ func TestKeyTimeScanReadsNoReplacementOfItsTable(t *testing.T) {
 			}
 		}
 		require.ErrorIs(t, scanErr, client.ErrTableNotFound)
+	})
+}
+
+// Under the cached schema, the constant fits no key, so the scan sends no request.
+func TestScanWithoutRangesFollowsAReplacement(t *testing.T) {
+	newTable := func(key string, meterID int64) *testTable {
+		parsed, err := schema.Parse(schema.Definition{Key: key, Columns: "meter_id bigint, serial text", Family: testFamily})
+		require.NoError(t, err)
+		created := &testTable{schema: parsed}
+		created.addWrite(false, schema.NewBigint(meterID), schema.Value{})
+		return created
+	}
+	runCluster(t, 1, map[string]*testTable{"meters": newTable("{meter_id:1}", 1)}, func(t *testing.T, _ *memcluster.Cluster, clusterClient *client.Client, session *Session) {
+		require.Len(t, runQuery(t.Context(), session, "SELECT * FROM meters").rows, 1)
+		meterID := int64(1)
+		for index, format := range []string{
+			"SELECT count(*) FROM meters WHERE meter_id = %d", "SELECT 1 FROM meters WHERE meter_id >= %d", "SELECT 1 FROM meters JOIN (VALUES (%d)) v (meter_id) USING (meter_id)",
+		} {
+			meterID *= 10
+			require.NoError(t, clusterClient.Table("meters").Drop(t.Context()))
+			loadTable(t, clusterClient, "meters", newTable(fmt.Sprintf("{meter_id:%d}", index+2), meterID))
+			assert.Equal(t, []string{"1"}, runQuery(t.Context(), session, fmt.Sprintf(format, meterID)).rows, format)
+		}
 	})
 }

@@ -190,7 +190,7 @@ func (s *Statement) ReloadColumns(ctx context.Context) (err error) {
 
 var errStaleTable = errors.New("the statement was planned for an earlier schema or table")
 
-// executePlan with checksTables fails with errStaleTable before its first row, if a table that it has not scanned yet has changed.
+// executePlan with checksTables fails with errStaleTable before its first row or its empty result, if a table that no server has checked has changed.
 func (s *Statement) executePlan(ctx context.Context, query *boundQuery, parameters []value.Value, checksTables bool, emitRow func([]value.Value)) (tag string, err error) {
 	defer value.RecoverError(&err)
 	if len(parameters) != len(s.ParameterTypes) {
@@ -212,15 +212,23 @@ func (s *Statement) executePlan(ctx context.Context, query *boundQuery, paramete
 		explainPlan(x, query.plan, query.outputs, func(line string) { emitRow([]value.Value{value.NewText(line)}) })
 		return "EXPLAIN", nil
 	}
+	checkTables := func() {
+		if checksTables && slices.ContainsFunc(query.tables, func(t table) bool { return x.scannedTables&t.mask == 0 && t.hasChanged(ctx, true) }) {
+			panic(value.WrapError(value.SystemError, errStaleTable))
+		}
+	}
 	var row []value.Value
 	rowCount := 0
 	query.plan.emitRows(x, func() bool {
 		row, rowCount = x.appendValues(row[:0], query.outputs), rowCount+1
-		if rowCount == 1 && checksTables && slices.ContainsFunc(query.tables, func(t table) bool { return x.scannedTables&t.mask == 0 && t.hasChanged(ctx, true) }) {
-			panic(value.WrapError(value.SystemError, errStaleTable))
+		if rowCount == 1 {
+			checkTables()
 		}
 		emitRow(row)
 		return true
 	})
+	if rowCount == 0 {
+		checkTables()
+	}
 	return "SELECT " + strconv.Itoa(rowCount), nil
 }
