@@ -92,6 +92,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [One client's scans and the others](fair-clients.md)
 - [Opening regions without a command](opening-regions.md)
 - [Standbys](standbys.md)
+- [Admission of replays](replay-admission.md)
 - [A cold cache after a failover](cold-failover.md)
 - [When the balancer acts](balancer.md)
 - [Regions return to a preferred owner](preferred-owners.md)
@@ -140,6 +141,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 
 - [The SQL engine: its parser, its plans and its comparison with PostgreSQL](sql-engine.md)
 - [A statement's tree must account for its tokens](sql-token-accounting.md)
+- [A query that does not fit starts again with a slower plan](sql-fallback-plans.md)
 - [SQL's speed beside PostgreSQL, DuckDB and the main job](sql-speed.md)
 - [PostgreSQL's protocol and catalog in the gateway](postgres-port.md)
 - [The Bigtable adapter](bigtable-adapter.md)
@@ -216,6 +218,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [A review of the last changes to columnar blocks and SQL in 0.6.0](review-of-0.6.0-blocks-and-sql.md)
 - [The main job on the way to 0.6.0](main-job-towards-0.6.0.md)
 - [The time of every feature, against 0.5.0](feature-times.md)
+- [The cost of the fixes after 0.6.0](cost-of-fixes-after-0.6.0.md)
 - [The last comparison of 0.5.0 with 0.4.0](cost-of-0.5.0.md)
 - [Failing simulation seeds of 0.5.0](failing-seeds-of-0.5.0.md)
 - [Failing simulation seeds of 0.6.0](failing-seeds-of-0.6.0.md)

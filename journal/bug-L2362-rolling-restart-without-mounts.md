@@ -1,6 +1,6 @@
 # L2362: a rolling restart without the mounts moved all data into the mount points
 
-Status: fixed before its release for data disks beside `--journal-dir`. Open for journal disks, and for servers with one disk.
+Status: open for journal disks, and for servers with one disk. It is fixed for data disks beside `--journal-dir`.
 
 - **Found by:** a model that tested the fix of [L2006](bug-L2006-writes-without-journal-mounts.md).
 - **Symptom:** Four servers passed the documented rolling restart without their data disks, and stayed healthy. After a restart of all with the mounts, the proposed `--accept-data-loss` left 800 of 1,600 rows. Without the journal disks it left 900, as on 0.6.0.

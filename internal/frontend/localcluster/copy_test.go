@@ -42,3 +42,14 @@ func TestCopyOfADirectoryLeavesTheOriginalAlone(t *testing.T) {
 	require.NoError(t, copied.StopAll(ctx))
 	createTable(localclustertest.StartCluster(t, options))
 }
+
+func TestDirectoryThatMovedWhileItsNodesRunIsRefused(t *testing.T) {
+	root := t.TempDir()
+	options := localcluster.Options{Directory: filepath.Join(root, "original"), Executable: localclustertest.BuildExecutable(t), ServerCount: 3, CoordinatorCount: 1}
+	localclustertest.StartCluster(t, options)
+	movedDirectory := filepath.Join(root, "moved")
+	require.NoError(t, os.Rename(options.Directory, movedDirectory))
+	_, err := localcluster.LoadCluster(movedDirectory)
+	require.NoError(t, os.Rename(movedDirectory, options.Directory))
+	require.ErrorContains(t, err, "still runs in "+options.Directory)
+}

@@ -94,26 +94,34 @@ func readDescription(directory string) (*description, error) {
 	if loaded.Version != descriptionVersion {
 		return nil, fmt.Errorf("parse %s: version=%d, expected %d", path, loaded.Version, descriptionVersion)
 	}
-	loaded.adoptDirectory(directory)
+	if err := loaded.adoptDirectory(directory); err != nil {
+		return nil, err
+	}
 	return &loaded, nil
 }
 
 // adoptDirectory handles a directory that was copied or moved. The stored paths and processes are
 // then those of the original, which no command on this directory may touch.
-func (d *description) adoptDirectory(directory string) {
+func (d *description) adoptDirectory(directory string) error {
 	own, err := os.Stat(directory)
 	if len(d.Nodes) == 0 || err != nil {
-		return
+		return err
 	}
-	if stored, err := os.Stat(filepath.Dir(filepath.Dir(d.Nodes[0].DataDirectory))); err == nil && os.SameFile(own, stored) {
-		return
+	storedDirectory := filepath.Dir(filepath.Dir(d.Nodes[0].DataDirectory))
+	stored, err := os.Stat(storedDirectory)
+	if err == nil && os.SameFile(own, stored) {
+		return nil
 	}
 	for index, node := range d.Nodes {
+		if err != nil && isRunning(node.PID, node.DataDirectory) {
+			return fmt.Errorf("%s still runs in %s, which was moved; move it back, and run `regiondb cluster down` there", node.Name, storedDirectory)
+		}
 		d.Nodes[index].PID, d.Nodes[index].DataDirectory = 0, filepath.Join(directory, node.Name, filepath.Base(node.DataDirectory))
 	}
 	if d.RelayPID = 0; d.Gateway != nil {
 		d.Gateway.PID = 0
 	}
+	return nil
 }
 
 func writeDescription(directory string, current *description) error {
