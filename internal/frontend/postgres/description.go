@@ -106,7 +106,9 @@ func (c *connection) replaceColumns(statement *preparedStatement, columns []sql.
 
 // confirmColumns fixes the columns of a statement that the caller may see before an execution.
 func (c *connection) confirmColumns(statement *preparedStatement) {
-	if statement.provisional == nil {
+	// A request to the coordinators would double the time of a short query, so only a likely change gets one.
+	if statement.provisional == nil || statement.command == nil && !statement.ExpandsStar() {
+		statement.provisional = nil
 		return
 	}
 	ctx, cancel := context.WithCancelCause(c.ctx)

@@ -93,3 +93,12 @@ func TestRowsNeverHaveOtherTypesThanTheirDescription(t *testing.T) {
 		}
 	})
 }
+
+func TestNewCursorSeesANewTypeAtOnce(t *testing.T) {
+	runWithFixture(t, Config{}, func(t *testing.T, f *fixture) {
+		connection := f.openConnection(nil)
+		require.Equal(t, "7.250", runQuery(connection, readOneRow))
+		f.setReadingSchema("meter_id bigint, time timestamptz, kwh double precision")
+		require.Equal(t, "7.25", runQuery(connection, "BEGIN; DECLARE c CURSOR FOR "+readOneRow+"; FETCH c"))
+	})
+}

@@ -179,14 +179,15 @@ func (s *Statement) followSchemas(ctx context.Context, mustReload bool) (hasChan
 	return true
 }
 
-// ReloadColumns plans a statement with * again if its cached schemas were stale. It asks the cluster for each table.
+// ReloadColumns plans the statement again if its cached schemas were stale. It asks the cluster for each table.
 func (s *Statement) ReloadColumns(ctx context.Context) (err error) {
 	defer value.RecoverError(&err)
-	if s.expandsStar {
-		s.followSchemas(ctx, true)
-	}
+	s.followSchemas(ctx, true)
 	return nil
 }
+
+// ExpandsStar reports whether a new column of a table can change Columns.
+func (s *Statement) ExpandsStar() bool { return s.expandsStar }
 
 var errStaleTable = errors.New("the statement was planned for an earlier schema or table")
 
