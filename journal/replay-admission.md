@@ -9,7 +9,7 @@ A takeover without standbys took a server of 256 MiB to 671 MiB ([H2001](bug-H20
 A region waits twice, and holds no memtable while it waits.
 
 1. **For its records** (`wal.ReplayGroups`). The regions whose manifests begin with the same log form a group, for which each segment is read once. The holder filters for the whole group. When the records of all groups exceed 20% of the engine, a group drops its last members, which join the next one. That begins when half of the buffer is free. A sole member that exceeds the buffer fetches the rest of its log as it replays.
-2. **For its memtable** (`Engine.AdmitReplay`). Its size is known by now. It begins while memtables, standbys, excess request ids and running replays have at most 60% of the engine.
+2. **For its memtable** (`Engine.AdmitReplay`). Its size is known by now. It begins while memtables, running replays, and the larger of standbys and excess request ids have at most 60% of the engine.
 
 No wait can be circular. Writes stop at 45%, and standbys give way to memtables, so flushes alone bring the sum below 60%. A flush needs none of this memory. A replay's own size is not part of its condition, so any region opens. Regions with an undecided tail cannot flush, and only a further replay replaces them, so they are not counted. While no flush can succeed, writes are refused too, and the limit is 120%: the memtables of three servers.
 

@@ -65,7 +65,8 @@ func (e *Engine) AdmitReplay(ctx context.Context, recordBytes int64) (finish fun
 // hasReplayMemory counts only memory that is freed without a further replay.
 func (e *Engine) hasReplayMemory() bool {
 	memory := &e.memory
-	usedBytes := memory.sumWriteBytes() + memory.standbys.Load() + e.replayGate.admittedBytes.Load()
+	// The excess request ids and the standbys are each bounded together with the memtables, but not with each other.
+	usedBytes := max(memory.sumWriteBytes(), memory.memtables.Load()+memory.standbys.Load()) + e.replayGate.admittedBytes.Load()
 	if usedBytes <= memory.getShareBytes(replayPercent) {
 		return true
 	}
