@@ -275,8 +275,8 @@ func (r *csvReader) parseFields(record []string) error {
 				"line %d: numbers such as %.64q are stored as written; --decimal-comma converts a decimal comma to a point", r.line, text))
 		}
 		// Release 0.6.0 exports a binary double whose first byte is @ with the escape of a formula.
-		unescaped, isBinary := unescapeField(text), r.mapper.typedColumns[index] != nil && r.mapper.typedColumns[index].IsBinary
-		r.fields[index] = field{text: unescaped, isPresent: text != "", isEscaped: unescaped != text && (text[1] == '"' || isBinary), isNumber: isNumber}
+		unescaped, isStoredBinary := unescapeField(text), r.mapper.isStoredForm && r.mapper.typedColumns[index] != nil
+		r.fields[index] = field{text: unescaped, isPresent: text != "", isEscaped: unescaped != text && (text[1] == '"' || isStoredBinary && text[1] == '@'), isNumber: isNumber}
 		if content, isEncoded := decodeBytea(text); isEncoded && fieldType == schema.TypeBytea {
 			r.fields[index].text, r.fields[index].isEscaped = content, true
 		}

@@ -90,7 +90,7 @@ func trimZeroFraction(value *field) string {
 func (m *recordMapper) appendTypedValue(buffer []byte, index int, input *field) ([]byte, error) {
 	const binaryBytes = 8
 	column, text := m.typedColumns[index], input.text
-	if column == nil || (column.IsBinary && input.isEscaped && len(text) == binaryBytes) {
+	if column == nil || (column.IsBinary && input.isEscaped && len(text) == binaryBytes && m.hasFamilyPrefix(m.names[index])) {
 		return append(buffer, text...), nil
 	}
 	if m.isStoredForm { // Only a binary column is typed there.

@@ -115,6 +115,9 @@ func TestTypedNumbersAreExact(t *testing.T) {
 		{"{id}", binary, "key,x\n1,00000065", ImportOptions{}, "1 m:x=\x00\x00\x00\x00\x00\x00\x00A"},
 		{"{id}", binary, "key,m:x\n1,65", ImportOptions{}, "error: expected 8 escaped bytes"},
 		{"{id}", binary, "key,m:x\n1,1.23E+10", ImportOptions{}, "error: expected 8 escaped bytes"},
+		{"{id}", binary, "id,x\n1,'+0000065\n2,\"'\"\"00000066\"\"\"", ImportOptions{}, "1 m:x=\x00\x00\x00\x00\x00\x00\x00A|2 m:x=\x00\x00\x00\x00\x00\x00\x00B"},
+		{"{id}", binary, "id,m:x\n1,'+0000065", ImportOptions{}, "1 m:x=\x00\x00\x00\x00\x00\x00\x00A"},
+		{"{id}", binary, "key,m:x\n1,'+0000065", ImportOptions{}, "error: expected 8 escaped bytes"},
 		{"{id}", binary, "key,m:x\n1,'@$ffffff", ImportOptions{}, "1 m:x=@$ffffff"},
 	})
 }
