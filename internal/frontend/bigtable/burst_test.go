@@ -3,7 +3,6 @@ package bigtable
 import (
 	"fmt"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -20,10 +18,7 @@ import (
 func TestUnreadRepliesStayWithinTheirShareOfTheBudget(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const valueBytes, getCount = 30_000, 600
-		budget := admission.NewBudget(24 << 20)
-		_, address := f.startAdapterWithConfig("small", Config{StateDirectory: t.TempDir(), Budget: budget})
-		stopped, _ := f.dialFrom("stopped", address, grpc.WithStaticConnWindowSize(64<<10))
-		require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell(strings.Repeat("x", valueBytes))))
+		gateway, address, stopped := f.startSmallGateway(valueBytes)
 		f.Fabric.Block("small", "stopped")
 		var streams []bigtablepb.Bigtable_ReadRowsClient
 		for range getCount {
@@ -42,7 +37,7 @@ func TestUnreadRepliesStayWithinTheirShareOfTheBudget(t *testing.T) {
 				requireStatus(t, codes.Unavailable, "has not read", err)
 			}
 		}
-		require.Less(t, heldBytes, getUnsentLimit(budget))
+		require.Less(t, heldBytes, getUnsentLimit(gateway.budget))
 		require.Len(t, stopped.readValues(t, ""), 1, "the replies have been read")
 	})
 }

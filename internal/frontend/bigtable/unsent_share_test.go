@@ -14,13 +14,18 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
 
+// startSmallGateway stores valueBytes in k1, and connects from the host "stopped" to a gateway with 24 MiB on the host "small".
+func (f *fixture) startSmallGateway(valueBytes int) (gateway *Server, address string, caller stubs) {
+	gateway, address = f.startAdapterWithConfig("small", Config{StateDirectory: f.t.TempDir(), Budget: admission.NewBudget(24 << 20)})
+	caller, _ = f.dialFrom("stopped", address, grpc.WithStaticConnWindowSize(64<<10))
+	require.NoError(f.t, f.mutateRow(f.t.Context(), "k1", "mutations "+formatSetCell(strings.Repeat("x", valueBytes))))
+	return gateway, address, caller
+}
+
 func TestUnreadRepliesFillMostOfTheirShareAndRefuseNoIncrement(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const valueBytes, getCount = 10_000, 600
-		budget := admission.NewBudget(24 << 20)
-		_, address := f.startAdapterWithConfig("small", Config{StateDirectory: t.TempDir(), Budget: budget})
-		stopped, _ := f.dialFrom("stopped", address, grpc.WithStaticConnWindowSize(64<<10))
-		require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell(strings.Repeat("x", valueBytes))))
+		gateway, _, stopped := f.startSmallGateway(valueBytes)
 		f.Fabric.Block("small", "stopped")
 		getResults, incrementResults := make(chan error, getCount), make(chan error, 1)
 		for range getCount {
@@ -41,7 +46,7 @@ func TestUnreadRepliesFillMostOfTheirShareAndRefuseNoIncrement(t *testing.T) {
 		}
 		require.NoError(t, <-incrementResults)
 		require.NotZero(t, countsByCode[codes.Unavailable], "the connection has exceeded its share")
-		shareBytes := getUnsentLimit(budget) / 2
+		shareBytes := getUnsentLimit(gateway.budget) / 2
 		require.Greater(t, countsByCode[codes.OK]*valueBytes, shareBytes/2)
 	})
 }
@@ -49,10 +54,7 @@ func TestUnreadRepliesFillMostOfTheirShareAndRefuseNoIncrement(t *testing.T) {
 func TestAdmittedReadsOfAStoppedCallerDelayNoOtherRead(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const valueBytes, getCount = 30_000, 400
-		budget := admission.NewBudget(24 << 20)
-		gateway, address := f.startAdapterWithConfig("small", Config{StateDirectory: t.TempDir(), Budget: budget})
-		stopped, _ := f.dialFrom("stopped", address, grpc.WithStaticConnWindowSize(64<<10))
-		require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell(strings.Repeat("x", valueBytes))))
+		gateway, address, stopped := f.startSmallGateway(valueBytes)
 		require.Len(t, stopped.readValues(t, ""), 1)
 		f.Fabric.Block("small", "stopped")
 		f.Fabric.SetLinkDelay("small", f.findOwner("k1"), 10*time.Millisecond, 10*time.Millisecond) // All calls arrive before the first reply.
@@ -75,6 +77,6 @@ func TestAdmittedReadsOfAStoppedCallerDelayNoOtherRead(t *testing.T) {
 				require.Empty(t, responses)
 			}
 		}
-		require.Less(t, heldBytes, getUnsentLimit(budget))
+		require.Less(t, heldBytes, getUnsentLimit(gateway.budget))
 	})
 }
