@@ -163,7 +163,8 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 	definition.UnfinishedImports = source.UnfinishedImports
 	definition.FormerIds = slices.Concat(source.FormerIds, []uint64{source.Id})
 	editDefinition(definition)
-	if !definition.IsTemporary && a.tracker.getCatalog().GetTableByName(request.Table) == nil { // A retry has passed this check.
+	// A dropped table returns as it was, since its intact rows would expire with its snapshot. A retry has passed the check.
+	if !definition.IsTemporary && !snapshot.IsDroppedTable() && a.tracker.getCatalog().GetTableByName(request.Table) == nil {
 		if err := a.checkKnownDamage(ctx, snapshot, parts); err != nil {
 			return err
 		}

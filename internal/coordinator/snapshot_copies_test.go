@@ -63,3 +63,23 @@ func TestSnapshotWithoutIntactCopyIsNamedAndRestoresNoNewTable(t *testing.T) {
 		f.waitUntil("the warning ends", func() bool { return len(f.getStatus().Retention.Warnings) == 0 })
 	})
 }
+
+func TestDamagedBlockPreventsNoUndrop(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		const directory = memcluster.DataDirectory + "/files"
+		f.writeRows("value")
+		require.NoError(t, f.table.Drop(t.Context()))
+		for _, holder := range []string{"server-1", "server-2", "server-3"} {
+			names, err := f.Disks[holder].ListDirectory(directory)
+			require.NoError(t, err)
+			require.Len(t, names, 1)
+			file, err := f.Disks[holder].OpenFile(path.Join(directory, names[0]))
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("damage"), 20)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+		}
+		f.waitUntil("the scrubbers have found the damage", func() bool { return len(f.getStatus().Retention.Warnings) > 0 })
+		require.NoError(t, f.table.Undrop(t.Context()))
+	})
+}
