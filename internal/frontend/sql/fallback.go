@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
@@ -21,22 +22,47 @@ type planSummary struct {
 	planOptions
 	// sentConstants are the lists and texts of the servers' predicates.
 	sentConstants []*expression
+	sendingScans  []*scanNode
 	// hasSavedMemory says that savesMemory has changed the plan.
 	hasSavedMemory bool
 }
 
 var errLongConstants = errors.New("the constants exceed the limits of a request")
 
-// checkConstants leaves room for the other terms, and for a FILTER that two partial aggregates have.
-func (x *execution) checkConstants(constants []*expression) {
+// checkConstants builds the requests only if their constants come near a limit. A FILTER may be that of two partial aggregates.
+func (x *execution) checkConstants(plan *planSummary) {
 	valueCount, byteCount := 0, 0
-	for _, e := range constants {
+	for _, e := range plan.sentConstants {
 		constant := x.evaluate(e)
 		valueCount, byteCount = valueCount+len(constant.GetElements()), byteCount+constant.CountIndirectBytes()-len(constant.GetElements())*value.CountBytes(value.Null)
 	}
-	if valueCount > aggregate.MaxConstantCount/2-aggregate.MaxTermCount || byteCount > aggregate.MaxSelectBytes/4 {
+	isNearLimit := valueCount > aggregate.MaxConstantCount/2-aggregate.MaxTermCount || byteCount > aggregate.MaxSelectBytes/4
+	if isNearLimit && slices.ContainsFunc(plan.sendingScans, func(scan *scanNode) bool { return !scan.fitsRequest(x) }) {
 		panic(value.WrapError(value.ProgramLimitExceeded, errLongConstants))
 	}
+}
+
+// fitsRequest reports whether the servers accept the constants that do not become key ranges. It leaves out
+// the predicates that depend on other rows, and returns false if one of them has such constants.
+func (n *scanNode) fitsRequest(x *execution) bool {
+	known := *n
+	known.predicates, known.keyFilters = nil, nil
+	for _, predicate := range n.predicates {
+		if n.suppliesAllSlots(predicate.condition) {
+			known.predicates = append(known.predicates, predicate)
+		} else if predicate.sendsConstants {
+			return false
+		}
+	}
+	plan, err := aggregate.NewPlan(known.buildSelect(x, nil))
+	if err != nil {
+		return false
+	}
+	encoding, err := plan.Encode()
+	if err == nil {
+		_, err = aggregate.DecodePlan(encoding, nil)
+	}
+	return err == nil
 }
 
 // executeQuery changes to a plan with other options if the statement's fails before its first row.

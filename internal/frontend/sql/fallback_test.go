@@ -2,6 +2,7 @@ package sql
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -94,6 +95,8 @@ func TestLongListsAndConstantsHaveResults(t *testing.T) {
 		[]string{"SELECT sum(CASE WHEN meter_id = ANY ($1) THEN kwh END) FROM readings", list},
 		[]string{"SELECT count(*) FROM readings WHERE quality < repeat('z', 2000000)"},
 		[]string{"SELECT count(*) FROM sites WHERE name = $1", longName},
+		[]string{"SELECT count(*) FROM sites WHERE area = ANY (string_to_array($1, ',')) AND name > $2", "area1,area2," + strings.Join(numbers, ","), longName},
+		[]string{"SELECT count(*) FROM sites WHERE area = ANY (string_to_array($1, ',')) AND name IN ('a', $2)", "area1,area2," + strings.Join(numbers, ","), longName[:4000]},
 		[]string{"SELECT count(*) FROM sites WHERE name > $1", longName},
 		[]string{"SELECT DISTINCT ON (area) * FROM sites WHERE name < $1 ORDER BY area, name DESC", longName},
 	)
@@ -124,4 +127,12 @@ func TestDisjunctionsReadOnlyTheirKeys(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLongListOfALaterKeyPartBecomesRanges(t *testing.T) {
+	session := newMemorySession(SessionOptions{}, generateTables(1))
+	session.disablesPushdown = false
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(rand.New(rand.NewPCG(1, 1)).Perm(40_000)), "[]"), " ", ",")
+	actual := runQuery(t.Context(), session, "EXPLAIN SELECT * FROM events WHERE kind = 'sag' AND meter_id = ANY ($1)", "{"+list+"}")
+	require.Contains(t, strings.Join(actual.rows, "\n"), "Key ranges: 40000,", actual.errorMessage)
 }

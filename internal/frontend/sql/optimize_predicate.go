@@ -13,6 +13,8 @@ type serverPredicate struct {
 	condition *expression
 	build     func(*execution) aggregate.Predicate
 	termCount int
+	// sendsConstants says that it has added to planSummary.sentConstants.
+	sendsConstants bool
 }
 
 var serverOperators = map[string][2]aggregate.Operator{
@@ -27,11 +29,16 @@ const maxListLength = 1000
 // compilePredicate returns nil if the servers cannot evaluate condition, or if its terms exceed termBudget.
 func (b *builder) compilePredicate(n *scanNode, condition *expression, termBudget int, isAggregateFilter bool) *serverPredicate {
 	compiler := predicateCompiler{builder: b, scan: n, slots: n.columnSlots, termBudget: termBudget, isNested: isAggregateFilter}
+	constantCount := len(b.sentConstants)
 	build := compiler.compileCondition(condition, 2)
 	if build == nil || n.disablesPushdown {
 		return nil
 	}
-	return &serverPredicate{condition, build, termBudget - compiler.termBudget}
+	sendsConstants := len(b.sentConstants) > constantCount
+	if sendsConstants && !slices.Contains(b.sendingScans, n) {
+		b.sendingScans = append(b.sendingScans, n)
+	}
+	return &serverPredicate{condition, build, termBudget - compiler.termBudget, sendsConstants}
 }
 
 // compileKeyFilter returns a condition on key parts that condition implies, or nil. It only yields key ranges.

@@ -208,7 +208,7 @@ func (s *Statement) executePlan(ctx context.Context, query *boundQuery, paramete
 	for _, literal := range query.literals {
 		x.evaluate(literal)
 	}
-	x.checkConstants(query.sentConstants)
+	x.checkConstants(&query.planSummary)
 	if _, isExplain := s.tree.(*ast.ExplainStmt); isExplain {
 		explainPlan(x, query.plan, query.outputs, func(line string) { emitRow([]value.Value{value.NewText(line)}) })
 		return "EXPLAIN", nil

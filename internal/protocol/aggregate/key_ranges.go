@@ -3,29 +3,41 @@ package aggregate
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
+// maxFoundBytes bounds the memory of all ranges that a rangeFinder derives. The remaining alternatives select all keys.
+const maxFoundBytes = 16 << 20
+
+type rangeFinder struct {
+	schema    *schema.Schema
+	byteCount int
+}
+
 // findRanges returns sorted and disjoint ranges with every key for which filter can be true.
-func findRanges(keySchema *schema.Schema, filter *Predicate) (ranges []row.Range) {
+func (f *rangeFinder) findRanges(filter *Predicate) (ranges []row.Range) {
+	if f.byteCount > maxFoundBytes {
+		return []row.Range{{}}
+	}
 	if filter.Operator != OperatorOr {
-		p := planner{schema: keySchema}
+		p := planner{schema: f.schema}
 		p.addConjuncts(filter)
 		ranges, _ = p.takeRanges()
+		for _, keys := range ranges {
+			f.byteCount += int(unsafe.Sizeof(keys)) + len(keys.Start) + len(keys.End)
+		}
 		for index := range p.conjuncts {
 			if p.conjuncts[index].Operator == OperatorOr {
-				ranges = intersectRanges(ranges, findRanges(keySchema, &p.conjuncts[index]))
+				ranges = intersectRanges(ranges, f.findRanges(&p.conjuncts[index]))
 			}
 		}
 		return ranges
 	}
 	for index := range filter.Children {
-		if len(ranges) > maxProductCount {
-			return []row.Range{{}}
-		}
-		ranges = append(ranges, findRanges(keySchema, &filter.Children[index])...)
+		ranges = append(ranges, f.findRanges(&filter.Children[index])...)
 	}
 	slices.SortFunc(ranges, func(a, b row.Range) int { return bytes.Compare(a.Start, b.Start) })
 	merged := ranges[:min(1, len(ranges))]

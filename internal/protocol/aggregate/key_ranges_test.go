@@ -3,10 +3,12 @@ package aggregate
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -63,4 +65,30 @@ func TestLongBoundOfASkipScanGivesAValidResumeKey(t *testing.T) {
 	resumeKey, isEnd := reducer.GetResumeKey(row.Range{}, key, false)
 	require.False(t, isEnd)
 	require.NoError(t, row.Range{End: resumeKey}.Validate())
+}
+
+// The test is not parallel, because it measures the process.
+func TestLongConstantsAreNotMultipliedByAList(t *testing.T) {
+	list := newComparison(0, OperatorIn)
+	for meter := range int64(30_000) {
+		list.Values = append(list.Values, schema.NewBigint(meter))
+	}
+	compareText := func(operator Operator, byteCount int) Predicate {
+		return Predicate{Operator: OperatorAnd, Children: []Predicate{list, newComparison(3, operator, schema.NewText(strings.Repeat("x", byteCount)))}}
+	}
+	for index, testCase := range []struct {
+		key    string
+		filter Predicate
+	}{
+		{"{quality}#{meter:10}", compareText(OperatorEqual, 5000)}, {"{quality}#{meter:10}", compareText(OperatorEqual, 4000)},
+		{"{meter:10}#{quality}", compareText(OperatorEqual, 4000)}, {"{meter:10}#{quality}", compareText(OperatorGreater, 5000)},
+		{"{meter:10}#{quality}", Predicate{Operator: OperatorOr, Children: slices.Repeat([]Predicate{compareText(OperatorEqual, 400)}, 20)}},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := NewPlan(&Select{Schema: parseSchema(t, testCase.key), Filter: &testCase.filter, KeyFilter: &testCase.filter})
+		runtime.ReadMemStats(&after)
+		require.NoError(t, err)
+		assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(100<<20), "case %d", index)
+	}
 }

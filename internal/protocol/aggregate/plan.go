@@ -13,6 +13,19 @@ import (
 // maxProductCount bounds the key ranges into which the constants of several key parts multiply.
 const maxProductCount = 100_000
 
+// exceedsRangeBytes reports whether constants that are repeated in rangeCount key ranges, with byteCount in all, take too much memory.
+func exceedsRangeBytes(rangeCount, byteCount int) bool {
+	const maxAverageBytes = 128
+	return byteCount > maxAverageBytes*max(rangeCount, maxProductCount)
+}
+
+func sumLengths(texts [][]byte) (byteCount int) {
+	for _, text := range texts {
+		byteCount += len(text)
+	}
+	return byteCount
+}
+
 // Plan is what the servers evaluate.
 type Plan struct {
 	// The Filter of Select lacks the conjuncts that Ranges and Skip decide.
@@ -67,7 +80,7 @@ func NewPlan(s *Select) (*Plan, error) {
 	}
 	p.addConjuncts(s.Filter)
 	if plan.Ranges, plan.Skip = p.takeRanges(); s.KeyFilter != nil {
-		plan.Ranges = intersectRanges(plan.Ranges, findRanges(s.Schema, s.KeyFilter))
+		plan.Ranges = intersectRanges(plan.Ranges, (&rangeFinder{schema: s.Schema}).findRanges(s.KeyFilter))
 	}
 	if plan.Filter = nil; len(p.conjuncts) == 1 {
 		plan.Filter = &p.conjuncts[0]
@@ -90,11 +103,17 @@ func (p *planner) takeRanges() (ranges []row.Range, skip SkipScan) {
 	if index < partCount {
 		rest = p.takeBounds(index)
 	}
+	if rest = (row.Range{Start: clipBound(rest.Start), End: clipBound(rest.End)}); rest.IsEmpty() {
+		return nil, SkipScan{}
+	}
 	if index == 0 && rest.IsUnbounded() && !p.schema.Definition.SkipsOtherKeys {
 		prefixes[0] = nil // A key with another start is an error, and must be read.
 	}
-	if index == partCount-1 && len(prefixes) > 1 && !rest.IsUnbounded() && !rest.IsEmpty() {
+	if index == partCount-1 && len(prefixes) > 1 && !rest.IsUnbounded() {
 		skip = SkipScan{PartCount: index, Rest: rest} // It lets the servers leave out the files of other times.
+		if exceedsRangeBytes(len(prefixes), len(prefixes)*(len(rest.Start)+len(rest.End))) {
+			rest = row.Range{}
+		}
 	}
 	for index++; index < partCount && skip.PartCount == 0; index++ {
 		if bounds := p.takeBounds(index); bounds.IsEmpty() {
@@ -179,7 +198,7 @@ func (p *planner) extendPrefixes(prefixes [][]byte, index int) (extended [][]byt
 		common := make([][]byte, 0, len(conjunct.Values))
 		for _, value := range conjunct.Values {
 			text, fits := p.schema.AppendPart(memory.allocateBuffer(part.Width+len(part.Separator)+len(value.GetText())), index, value)
-			if _, isListed := slices.BinarySearchFunc(texts, text, bytes.Compare); fits && (isListed || !isExtended) {
+			if _, isListed := slices.BinarySearchFunc(texts, text, bytes.Compare); fits && len(text) <= row.MaxKeyBytes && (isListed || !isExtended) {
 				common = append(common, text)
 			}
 		}
@@ -187,6 +206,10 @@ func (p *planner) extendPrefixes(prefixes [][]byte, index int) (extended [][]byt
 		texts, isExtended = slices.CompactFunc(common, bytes.Equal), true
 	}
 	if !isExtended || len(prefixes)*len(texts) > max(maxProductCount, len(prefixes), len(texts)) {
+		return prefixes, false
+	}
+	repeatedBytes := sumLengths(prefixes)*(len(texts)-1) + sumLengths(texts)*(len(prefixes)-1)
+	if exceedsRangeBytes(len(prefixes)*len(texts), repeatedBytes) {
 		return prefixes, false
 	}
 	if len(prefixes) == 1 && len(prefixes[0]) == 0 {
