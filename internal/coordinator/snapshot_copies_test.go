@@ -57,7 +57,7 @@ func TestSnapshotWithoutIntactCopyIsNamedAndRestoresNoNewTable(t *testing.T) {
 		time.Sleep(30 * time.Second) // The scrubbers of the other holders read their copies.
 		status := f.getStatus()
 		require.Len(t, status.Retention.Warnings, 1)
-		require.Contains(t, status.Retention.Warnings[0], "regiondb snapshot drop "+snapshotName)
+		require.Contains(t, status.Retention.Warnings[0], "restore what you need of it, and then run: regiondb snapshot drop "+snapshotName)
 		require.NoError(t, health.CheckStop(status, holders[0]))
 		require.NoError(t, f.client.DropSnapshot(t.Context(), snapshotName))
 		f.waitUntil("the warning ends", func() bool { return len(f.getStatus().Retention.Warnings) == 0 })

@@ -145,7 +145,7 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 	addRetentionStatus(status, inspected.retention, samples)
 	for _, name := range files.damagedSnapshotNames {
 		status.Retention.Warnings = append(status.Retention.Warnings,
-			fmt.Sprintf("snapshot %s has a file without an intact copy; once you need none of its other rows, run: regiondb snapshot drop %[1]s", name))
+			fmt.Sprintf("every copy of a file of snapshot %s has damage, but all of its rows may still be readable; restore what you need of it, and then run: regiondb snapshot drop %[1]s", name))
 	}
 	r.addBlockers(ctx, status, blockers)
 	return status, nil
