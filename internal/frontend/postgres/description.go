@@ -24,10 +24,10 @@ type provisionalDescription struct {
 
 // A describedQuery identifies the latest description of the unnamed statement. asyncpg parses the text again, and decodes
 // the rows by that description. In PostgreSQL, a lock keeps the table's columns in between.
-type describedQuery struct{ textHash, columnsHash [sha256.Size]byte }
+type describedQuery struct{ parseHash, typesHash [sha256.Size]byte }
 
 func identifyQuery(statement *preparedStatement) *describedQuery {
-	return &describedQuery{sha256.Sum256([]byte(statement.text)), sha256.Sum256(fmt.Append(nil, statement.Columns))}
+	return &describedQuery{sha256.Sum256(fmt.Append(nil, statement.declaredTypes, statement.text)), sha256.Sum256(fmt.Append(nil, statement.ParameterTypes, statement.Columns))}
 }
 
 // checkDescribedQuery precedes each Bind of the unnamed statement.
@@ -35,7 +35,7 @@ func (c *connection) checkDescribedQuery(statement *preparedStatement) {
 	if c.describedQuery == nil {
 		return
 	}
-	if described, current := c.describedQuery, identifyQuery(statement); current.textHash == described.textHash {
+	if described, current := c.describedQuery, identifyQuery(statement); current.parseHash == described.parseHash {
 		if c.describedQuery, statement.provisional = nil, nil; *current != *described {
 			panic(sql.NewChangedColumnsError())
 		}

@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 )
 
 // Each exchange has the same replies right after a change of the schema as when the cached one has expired.
@@ -100,5 +102,17 @@ func TestNewCursorSeesANewTypeAtOnce(t *testing.T) {
 		require.Equal(t, "7.250", runQuery(connection, readOneRow))
 		f.setReadingSchema("meter_id bigint, time timestamptz, kwh double precision")
 		require.Equal(t, "7.25", runQuery(connection, "BEGIN; DECLARE c CURSOR FOR "+readOneRow+"; FETCH c"))
+	})
+}
+
+// JDBC describes a query without parameter types, and then parses it with those of the values.
+func TestOtherParameterTypesMakeAnotherQuery(t *testing.T) {
+	const text = "SELECT kwh * $1 FROM readings WHERE meter_id = 7"
+	runWithFixture(t, Config{}, func(t *testing.T, f *fixture) {
+		connection := f.openConnection(nil)
+		exchangeMessages(t, connection, messages{&pgproto3.Parse{Query: text, ParameterOIDs: []uint32{0}}, &pgproto3.Describe{ObjectType: 'S'}})
+		result := connection.ExecParams(t.Context(), text, [][]byte{[]byte("2")}, []uint32{value.Float8.OID}, nil, nil).Read()
+		require.NoError(t, result.Err)
+		require.Equal(t, "14.5", string(result.Rows[0][0]))
 	})
 }

@@ -33,6 +33,8 @@ type preparedStatement struct {
 	command       ast.Node
 	text          string
 	reservedBytes int64
+	// declaredTypes are the parameter types of the Parse message, with nil for those that are inferred.
+	declaredTypes []*value.Type
 	// planBytes is the part of reservedBytes for the plan.
 	planBytes int64
 	// provisional is nil once the statement's columns are fixed.
@@ -133,7 +135,7 @@ func (c *connection) executeSimpleStatement(statement *preparedStatement) {
 
 func (c *connection) prepareStatement(text string, parsed sql.ParsedStatement, parameterTypes []*value.Type) *preparedStatement {
 	c.session.CheckTransaction(parsed.Tree)
-	prepared := &preparedStatement{Statement: emptyStatement, text: text}
+	prepared := &preparedStatement{Statement: emptyStatement, text: text, declaredTypes: parameterTypes}
 	if prepared.command, parsed.Tree = splitCommand(parsed.Tree); parsed.Tree == nil {
 		return prepared
 	}
