@@ -18,4 +18,15 @@
 | p99 of unaffected reads at the crash, ms | 5.3, 4.1, 3.6 | 12.9, 2.6, 4.7 |
 | Slow reads of 10 million | 13,131, 4,058, 2,260 | 18,711, 5,378, 4,144 |
 
-No request failed, and no reply was wrong. The workload uses neither a gateway nor SQL.
+No request failed, and no reply was wrong.
+
+## Through gateways
+
+`regiondb bench --workload workloads/kobalt-tenth.json --api bigtable --duration 30s --no-faults`, by the same method, against f6f0c3e4. The servers took about 1.5% more CPU time; the rest is within the spread. SQL was not measured in this way.
+
+| Figure | 0.6.0 | f6f0c3e4 |
+| --- | --- | --- |
+| Servers' cores | 3.94, 3.90, 3.91 | 3.97, 3.95, 3.98 |
+| Gateways' cores | 7.65, 7.73, 7.82 | 7.72, 7.82, 7.98 |
+| p99 of single-row reads, ms | 8.6, 6.7, 5.6 | 8.3, 5.6, 5.0 |
+| p99 of appends, ms | 14.5, 11.5, 10.6 | 13.4, 10.4, 9.6 |

@@ -68,7 +68,10 @@ func TestWriterLeavesARackWhoseDisksHangOnceThatIsPublished(t *testing.T) {
 func BenchmarkCachedReadWithTimeout(b *testing.B) {
 	const fileBytes = 64 << 20
 	d, _ := newDiskWithCopy(b, Config{FS: vfs.OS{}, Directory: b.TempDir()}, fileBytes)
-	for name, read := range map[string]func(fileID, []byte, int64) error{"without": d.readCopy, "with": d.readCopyWithTimeout} {
+	readWithTimeout := func(id fileID, buffer []byte, offset int64) error {
+		return d.readCopyWithTimeout(id, buffer, offset, nil)
+	}
+	for name, read := range map[string]func(fileID, []byte, int64) error{"without": d.readCopy, "with": readWithTimeout} {
 		for size, sizeBytes := range map[string]int{"4KiB": 4 << 10, "128KiB": bulkReadBytes} {
 			b.Run(name+"/"+size, func(b *testing.B) {
 				for buffer := make([]byte, sizeBytes); b.Loop(); {
@@ -77,4 +80,22 @@ func BenchmarkCachedReadWithTimeout(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestSlowLocalReadIsAwaitedWhileTheOtherReplicasFail(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		file := c.addRegion(1, 2, 3).flushFile(chunkBytes, nil)
+		reader := c.nodes[1].store.OpenFile(file)
+		defer reader.Close()
+		defer c.blockOperation(2, memfs.OperationRead)()
+		defer c.blockOperation(3, memfs.OperationRead)()
+		c.nodes[1].disk.SetFault(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				time.Sleep(3 * localReadTimeout)
+			}
+			return nil
+		})
+		require.NoError(t, c.readRange(reader, file, 100, 1000))
+		require.NoError(t, c.readRange(reader, file, 0, 2*bulkReadBytes))
+	})
 }

@@ -12,18 +12,21 @@ const localReadTimeout = 5 * time.Second
 
 var errLocalReadTimeout = fmt.Errorf("the local read is unfinished after %v", localReadTimeout)
 
-// readCopyWithTimeout is readCopy that can fail with errLocalReadTimeout.
-func (d *disk) readCopyWithTimeout(id fileID, buffer []byte, offset int64) error {
-	return d.readInParts(id, buffer, offset, (*disk).readPartWithTimeout)
+// readCopyWithTimeout is readCopy that calls shouldAbandon after each localReadTimeout of a part.
+// If that returns true, it fails with errLocalReadTimeout.
+func (d *disk) readCopyWithTimeout(id fileID, buffer []byte, offset int64, shouldAbandon func() bool) error {
+	return d.readInParts(id, buffer, offset, func(d *disk, id fileID, part []byte, offset int64) error {
+		timeout := readTimer{time.NewTimer(localReadTimeout), shouldAbandon}
+		defer timeout.Stop()
+		return d.readPartWithTimeout(id, part, offset, timeout)
+	})
 }
 
 // readPartWithTimeout reads in another goroutine and into another buffer, because no read of a
 // file can be canceled. An abandoned read keeps its slots, which bound the number of such threads.
-func (d *disk) readPartWithTimeout(id fileID, buffer []byte, offset int64) error {
-	timeout := time.NewTimer(localReadTimeout)
-	defer timeout.Stop()
+func (d *disk) readPartWithTimeout(id fileID, buffer []byte, offset int64, timeout readTimer) error {
 	isBulk := len(buffer) > maxPointReadBytes
-	if isBulk && !acquireSlotBefore(d.bulkReadSlots, timeout) {
+	if isBulk && !timeout.sendSignal(d.bulkReadSlots) {
 		return errLocalReadTimeout
 	}
 	releaseBulkSlot := func() {
@@ -31,7 +34,7 @@ func (d *disk) readPartWithTimeout(id fileID, buffer []byte, offset int64) error
 			<-d.bulkReadSlots
 		}
 	}
-	if !acquireSlotBefore(d.readSlots, timeout) {
+	if !timeout.sendSignal(d.readSlots) {
 		releaseBulkSlot()
 		return errLocalReadTimeout
 	}
@@ -46,30 +49,40 @@ func (d *disk) readPartWithTimeout(id fileID, buffer []byte, offset int64) error
 	var err error
 	part, done := bytesutil.AcquireBuffer(len(buffer))[:len(buffer)], make(chan struct{})
 	go func() {
-		defer close(done)
-		defer releaseSlots()
 		err = d.readHandle(id, part, offset)
+		releaseSlots()
+		<-done
 	}()
-	select {
-	case <-done:
+	if timeout.sendSignal(done) {
 		copy(buffer, part)
 		bytesutil.ReleaseBuffer(part)
 		return err
-	case <-timeout.C:
-		d.abandonedReadCount.Add(1)
-		go func() {
-			<-done
-			d.abandonedReadCount.Add(-1)
-		}()
-		return errLocalReadTimeout
 	}
+	d.abandonedReadCount.Add(1)
+	go func() {
+		done <- struct{}{}
+		d.abandonedReadCount.Add(-1)
+	}()
+	return errLocalReadTimeout
 }
 
-func acquireSlotBefore(slots chan<- struct{}, timeout *time.Timer) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-timeout.C:
-		return false
+// readTimer bounds the waits of one part.
+type readTimer struct {
+	*time.Timer
+	shouldAbandon func() bool
+}
+
+// sendSignal reports whether it has sent to channel before the read was abandoned.
+func (t readTimer) sendSignal(channel chan<- struct{}) bool {
+	for {
+		select {
+		case channel <- struct{}{}:
+			return true
+		case <-t.C:
+			if t.shouldAbandon() {
+				return false
+			}
+			t.Reset(localReadTimeout)
+		}
 	}
 }

@@ -64,18 +64,20 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	if offset < 0 || uint64(offset)+uint64(len(buffer)) > r.file.SizeBytes {
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v: offset=%d and length=%d exceed size=%d", id, offset, len(buffer), r.file.SizeBytes)
 	}
-	if s.disk.abandonedReadCount.Load() > 0 { // The local read would probably hang too.
-		if _, remoteIDs := r.listSources(); len(remoteIDs) > 0 {
-			if _, err := s.readHedged(s.ctx, remoteIDs, id, buffer, uint64(offset)); err == nil && verify(buffer) == nil {
-				s.remoteReadCount.Add(1)
-				return nil
-			}
-		}
+	// The local read would probably hang too.
+	if s.disk.abandonedReadCount.Load() > 0 && r.readRemoteCopy(buffer, offset, verify) {
+		return nil
 	}
-	start := time.Now()
-	failures := s.disk.readCopyWithTimeout(id, buffer, offset)
+	start, isRead := time.Now(), false
+	failures := s.disk.readCopyWithTimeout(id, buffer, offset, func() bool {
+		isRead = r.readRemoteCopy(buffer, offset, verify)
+		return isRead || s.ctx.Err() != nil
+	})
 	if len(buffer) <= maxPointReadBytes {
 		s.config.Background.RecordDiskRead(time.Since(start))
+	}
+	if isRead {
+		return nil
 	}
 	hasDamagedCopy := failures == nil || errors.Is(failures, io.EOF)
 	mayHaveIntactCopy := failures != nil && !isMissingOrShort(failures)
@@ -86,9 +88,7 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 		}
 	}
 	sourceIDs, remainingIDs := r.listSources()
-	if !errors.Is(failures, errLocalReadTimeout) {
-		s.scheduleReadRepair(r.file, sourceIDs)
-	}
+	s.scheduleReadRepair(r.file, sourceIDs)
 	for len(remainingIDs) > 0 {
 		serverID, err := s.readHedged(s.ctx, remainingIDs, id, buffer, uint64(offset))
 		remainingIDs = removeServerID(remainingIDs, serverID)
@@ -109,6 +109,21 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v at offset %d: %w: %w", id, offset, storedfile.ErrNoIntactCopy, failures)
 	}
 	return rpc.Errorf(rpc.CodeUnavailable, "read file %v at offset %d: no replica is readable: %w", id, offset, failures)
+}
+
+// readRemoteCopy reports whether another replica has filled buffer with intact bytes. Otherwise buffer is unchanged.
+func (r *reader) readRemoteCopy(buffer []byte, offset int64, verify func([]byte) error) bool {
+	s, received := r.store, make([]byte, len(buffer))
+	for _, remainingIDs := r.listSources(); len(remainingIDs) > 0; {
+		serverID, err := s.readHedged(s.ctx, remainingIDs, getFileID(r.file), received, uint64(offset))
+		if err == nil && verify(received) == nil {
+			copy(buffer, received)
+			s.remoteReadCount.Add(1)
+			return true
+		}
+		remainingIDs = removeServerID(remainingIDs, serverID)
+	}
+	return false
 }
 
 // listSources returns the servers that may have a copy, and the other ones among them in the order of preference.
