@@ -1,7 +1,9 @@
 package sql
 
 import (
+	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -135,4 +138,27 @@ func TestLongListOfALaterKeyPartBecomesRanges(t *testing.T) {
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(rand.New(rand.NewPCG(1, 1)).Perm(40_000)), "[]"), " ", ",")
 	actual := runQuery(t.Context(), session, "EXPLAIN SELECT * FROM events WHERE kind = 'sag' AND meter_id = ANY ($1)", "{"+list+"}")
 	require.Contains(t, strings.Join(actual.rows, "\n"), "Key ranges: 40000,", actual.errorMessage)
+}
+
+type keyFilterCounter struct {
+	Database
+	filterCount int
+}
+
+func (d *keyFilterCounter) SelectRows(ctx context.Context, tableName string, tableID uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+	if query.KeyFilter != nil {
+		d.filterCount++
+	}
+	return d.Database.SelectRows(ctx, tableName, tableID, query)
+}
+
+func TestScanForEachMeterDerivesNoFurtherRanges(t *testing.T) {
+	database := &keyFilterCounter{Database: newMemorySession(SessionOptions{}, generateTables(1)).options.Database}
+	for condition, filterCount := range map[string]int{"r.meter_id = m.meter_id": 0, "r.time = m.installed": 9} {
+		database.filterCount = 0
+		actual := runQuery(t.Context(), NewSession(SessionOptions{Database: database}),
+			"SELECT (SELECT count(*) + m.meter_id FROM readings r WHERE "+condition+" AND (r.meter_id < 3 OR r.meter_id > 50)) FROM meters m")
+		require.Empty(t, actual.errorCode, actual.errorMessage)
+		require.Equal(t, filterCount, database.filterCount, condition)
+	}
 }

@@ -48,7 +48,7 @@ type serverAggregate struct {
 // buildSelect leaves out the group key that is stored in omittedKey, which may be nil.
 func (n *scanNode) buildSelect(x *execution, omittedKey *expression) *aggregate.Select {
 	query := &aggregate.Select{Schema: n.schema, Formulas: n.buildFormulas(x), Filter: n.buildFilter(x, omittedKey != nil || n.sortKeys != nil)}
-	if len(n.keyFilters) > 0 {
+	if len(n.keyFilters) > 0 && !n.isCorrelatedByKey() {
 		query.KeyFilter = new(combinePredicates(aggregate.OperatorAnd, mapSlice(n.keyFilters, func(filter serverPredicate) aggregate.Predicate { return filter.build(x) })))
 	}
 	if n.groups == nil {
@@ -74,6 +74,15 @@ func (n *scanNode) buildSelect(x *execution, omittedKey *expression) *aggregate.
 		query.Aggregates = append(query.Aggregates, built)
 	}
 	return query
+}
+
+// isCorrelatedByKey reports whether the scan runs for each outer row, and reads one value of the first key part.
+// Deriving the ranges of keyFilters each time would cost more than it saves.
+func (n *scanNode) isCorrelatedByKey() bool {
+	return slices.ContainsFunc(n.predicates, func(predicate serverPredicate) bool {
+		e := predicate.condition
+		return e.isCallOf("=") && findExpression(e.arguments, n.getKeyColumn(0)) >= 0 && !n.suppliesAllSlots(e)
+	})
 }
 
 func (g *scanGroups) listKeys(omittedKey *expression) []serverOperand {
