@@ -210,19 +210,24 @@ func measureDistances(lines []seriesLine, transition int64) (columns map[string]
 	return columns
 }
 
-// isIntervalLength reports whether distance is zero, or is also that between two of at least three
-// firstTimes. Fewer lines, or intervals that do not adjoin, can have one length by chance.
+// isIntervalLength reports whether distance is zero, or firstTimes are a series of intervals: at least three, of which
+// two adjoin or three are evenly spaced. Other lines can have one length by chance.
 func isIntervalLength(distance int64, firstTimes []int64) bool {
 	const minLineCount = 3
 	slices.Sort(firstTimes)
-	return distance == 0 || len(firstTimes) >= minLineCount && slices.ContainsFunc(firstTimes, func(first int64) bool {
-		_, isFound := slices.BinarySearch(firstTimes, first+distance)
-		return isFound
-	})
+	firstTimes = slices.Compact(firstTimes)
+	for index := 1; len(firstTimes) >= minLineCount && index < len(firstTimes); index++ {
+		step := firstTimes[index] - firstTimes[index-1]
+		_, isAdjoined := slices.BinarySearch(firstTimes, firstTimes[index]-max(distance, -distance))
+		if isAdjoined || (index > 1 && step == firstTimes[index-1]-firstTimes[index-2]) {
+			return true
+		}
+	}
+	return distance == 0
 }
 
 // selectRecord returns an index in line.records. A time other than the first is decided if exactly one
-// distance from the first fits all lines of the series, and is the length of adjoining intervals.
+// distance from the first fits all lines of the series, and passes isIntervalLength.
 func (r *repeatedHourResolver) selectRecord(line *seriesLine, distances map[string]columnDistances) (recordIndex int, _ error) {
 	if line.occurrence == "" {
 		return 0, fmt.Errorf("local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; "+

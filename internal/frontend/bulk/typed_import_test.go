@@ -142,11 +142,14 @@ func TestIntervalsInRepeatedHourKeepTheirLength(t *testing.T) {
 	location, err := time.LoadLocation("Europe/London")
 	require.NoError(t, err)
 	for _, length := range []time.Duration{15 * time.Minute, 30 * time.Minute, time.Hour} {
-		for _, variant := range []string{"cell", "key", "timestamp", "exact start"} {
+		for _, variant := range []string{"cell", "key", "timestamp", "exact start", "inclusive end"} {
 			key, input, options := "{start:unix}", "start,end,x\n", ImportOptions{TimeZone: location.String()}
 			var expectedRows []string
 			for start := time.Date(2026, 10, 24, 12, 0, 0, 0, time.UTC); start.Day() < 26; start = start.Add(length) {
 				end, startText := start.Add(length), start.In(location).Format(time.DateTime)
+				if variant == "inclusive end" {
+					end = end.Add(-time.Second)
+				}
 				expected := fmt.Sprintf("%d m:end=%s m:x=1", start.Unix(), end.Format(time.RFC3339))
 				switch variant {
 				case "key":
