@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 )
 
 // planOptions select a slower plan, for an execution whose input is too large for the usual one. The planner has no statistics.
@@ -42,8 +43,8 @@ func (x *execution) checkConstants(plan *planSummary) {
 	}
 }
 
-// fitsRequest reports whether the servers accept the constants that do not become key ranges. It leaves out
-// the predicates that depend on other rows, and returns false if one of them has such constants.
+// fitsRequest reports whether the servers accept the constants that do not become key ranges. Each predicate that
+// depends on other rows counts as a join's keys, and makes the result false if it has such constants too.
 func (n *scanNode) fitsRequest(x *execution) bool {
 	known := *n
 	known.predicates, known.keyFilters = nil, nil
@@ -54,15 +55,21 @@ func (n *scanNode) fitsRequest(x *execution) bool {
 			return false
 		}
 	}
-	plan, err := aggregate.NewPlan(known.buildSelect(x, nil))
+	query, omittedCount := known.buildSelect(x, nil), len(n.predicates)-len(known.predicates)
+	plan, err := aggregate.NewPlan(query)
 	if err != nil {
 		return false
 	}
+	conjuncts := []aggregate.Predicate{{Operator: aggregate.OperatorIn, Values: make([]schema.Value, omittedCount*maxListLength)}}
+	if plan.Filter != nil {
+		conjuncts = append(conjuncts, *plan.Filter)
+	}
+	plan.Filter = new(combinePredicates(aggregate.OperatorAnd, conjuncts))
 	encoding, err := plan.Encode()
 	if err == nil {
 		_, err = aggregate.DecodePlan(encoding, nil)
 	}
-	return err == nil
+	return err == nil && len(encoding)+omittedCount*maxJoinKeyBytes <= aggregate.MaxSelectBytes
 }
 
 // executeQuery changes to a plan with other options if the statement's fails before its first row.

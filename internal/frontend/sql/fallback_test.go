@@ -96,6 +96,7 @@ func TestLongListsAndConstantsHaveResults(t *testing.T) {
 		[]string{"SELECT avg(kwh) FILTER (WHERE meter_id = ANY ($1)) FROM readings", "{" + strings.Join(numbers[:20_000], ",") + "}"},
 		[]string{"SELECT sum(kwh) FILTER (WHERE meter_id IN (SELECT generate_series(4, 40000))), count(*) FROM readings"},
 		[]string{"SELECT sum(CASE WHEN meter_id = ANY ($1) THEN kwh END) FROM readings", list},
+		[]string{"SELECT count(*) FROM readings JOIN generate_series(1::bigint, 900) g ON pulses = g WHERE meter_id <> ALL ($1)", "{" + strings.Join(numbers[:32_500], ",") + "}"},
 		[]string{"SELECT count(*) FROM readings WHERE quality < repeat('z', 2000000)"},
 		[]string{"SELECT count(*) FROM sites WHERE name = $1", longName},
 		[]string{"SELECT count(*) FROM sites WHERE area = ANY (string_to_array($1, ',')) AND name > $2", "area1,area2," + strings.Join(numbers, ","), longName},

@@ -26,6 +26,9 @@ var serverOperators = map[string][2]aggregate.Operator{
 // maxListLength limits the values of IN, or the keys of a join, that are sent to the servers without becoming key ranges.
 const maxListLength = 1000
 
+// maxJoinKeyBytes limits the texts among such keys.
+const maxJoinKeyBytes = 100 * maxListLength
+
 // compilePredicate returns nil if the servers cannot evaluate condition, or if its terms exceed termBudget.
 func (b *builder) compilePredicate(n *scanNode, condition *expression, termBudget int, isAggregateFilter bool) *serverPredicate {
 	compiler := predicateCompiler{builder: b, scan: n, slots: n.columnSlots, termBudget: termBudget, isNested: isAggregateFilter}
@@ -200,7 +203,7 @@ func (n *scanNode) relaxJoinKeys(keys aggregate.Predicate, mustBeExact bool) agg
 	for _, key := range keys.Values {
 		textBytes += len(key.GetText())
 	}
-	if !n.isFirstKeyPart(keys.Operand) && (count > maxListLength || textBytes > 100*maxListLength) {
+	if !n.isFirstKeyPart(keys.Operand) && (count > maxListLength || textBytes > maxJoinKeyBytes) {
 		return aggregate.Predicate{Operator: aggregate.OperatorAnd}
 	}
 	return keys
