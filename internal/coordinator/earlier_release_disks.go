@@ -9,7 +9,7 @@ import (
 )
 
 // A server of release 0.6.0 or earlier registers no data disk, and is never provisional. This file keeps
-// regions from such servers on empty directories, for as long as those releases can join.
+// regions from such servers on empty directories, also once they are upgraded there, for as long as those releases can join.
 
 // findUnconfirmedRegions returns the ids of the planned regions with a file that no holder confirms. It asks
 // only if all live holders have changed their data directories since the region's last route. These may be
@@ -23,7 +23,7 @@ func (r *reassignment) findUnconfirmedRegions(ctx context.Context) map[uint64]bo
 	for index, region := range r.plan.NewRegions {
 		hasSameDisk := func(serverID uint64) bool {
 			holder := r.recovery.tracker.directory.GetServer(serverID)
-			return holder.GetLive() && !holder.IsProvisional() && (holder.DataDiskId != 0 || holder.DiskIncarnation <= uint64(r.plan.OldRegions[index].Route.Version))
+			return holder.GetLive() && !holder.IsProvisional() && holder.DiskIncarnation <= uint64(r.plan.OldRegions[index].Route.Version)
 		}
 		for _, reference := range region.Manifest.Files {
 			if !slices.ContainsFunc(reference.File.ReplicaServerIds, hasSameDisk) {

@@ -223,6 +223,15 @@ func TestRemovalCountsNoProvisionalServer(t *testing.T) {
 }
 
 func TestRegionsAwaitTheDisksOfAnEarlierRelease(t *testing.T) {
+	checkRegionsAwaitDisks(t, func(record *pb.Server) { record.DataDiskId, record.FormerDisks = 0, nil }) // as release 0.6.0 registers
+}
+
+func TestRegionsAwaitTheDisksOfAnEarlierReleaseAfterItsUpgrade(t *testing.T) {
+	checkRegionsAwaitDisks(t, func(record *pb.Server) { record.FormerDisks = nil })
+}
+
+// checkRegionsAwaitDisks restarts all servers on empty disks, and applies editRecord to their records.
+func checkRegionsAwaitDisks(t *testing.T, editRecord func(*pb.Server)) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.table.SplitRegion(t.Context(), []byte{0xff, 0xff, 0xff})) // That region has no file.
 		f.writeRows("flushed")
@@ -235,7 +244,7 @@ func TestRegionsAwaitTheDisksOfAnEarlierRelease(t *testing.T) {
 		store := metastore.NewStore(f.Metastore)
 		for _, server := range f.getCoordinator().GetCatalog().ListServers() {
 			require.NoError(t, store.UpdateServer(t.Context(), server.Id, func(record *pb.Server) error {
-				record.DataDiskId, record.FormerDisks = 0, nil // as release 0.6.0 registers
+				editRecord(record)
 				return nil
 			}))
 		}

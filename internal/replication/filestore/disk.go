@@ -51,6 +51,8 @@ type disk struct {
 	reads                              readTracker
 	// abandonedReadCount counts the reads that have outlasted localReadTimeout, and are still running.
 	abandonedReadCount atomic.Int32
+	// finishedReadCount counts the reads that have used a slot.
+	finishedReadCount atomic.Uint64
 
 	mutex       sync.Mutex
 	writeError  error // the last failure; only a successful probe clears it
@@ -118,6 +120,7 @@ func (d *disk) readPart(id fileID, buffer []byte, offset int64) error {
 // readHandle needs the slots of the read.
 func (d *disk) readHandle(id fileID, buffer []byte, offset int64) error {
 	defer d.reads.beginRead().Add(-1)
+	defer d.finishedReadCount.Add(1)
 	h, err := d.handles.acquireHandle(id)
 	if err != nil {
 		return err

@@ -2,10 +2,13 @@ package filestore
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -98,4 +101,49 @@ func TestSlowLocalReadIsAwaitedWhileTheOtherReplicasFail(t *testing.T) {
 		require.NoError(t, c.readRange(reader, file, 100, 1000))
 		require.NoError(t, c.readRange(reader, file, 0, 2*bulkReadBytes))
 	})
+}
+
+func TestReadsThatQueueOnABusyDiskStayLocal(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		file, store := c.addRegion(1, 2, 3).flushFile(chunkBytes, nil), c.nodes[1].store
+		reader := store.OpenFile(file)
+		defer reader.Close()
+		c.nodes[1].disk.SetFault(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		start := time.Now()
+		var reads errgroup.Group
+		var finishedCount atomic.Int32
+		for index := range 100 {
+			reads.Go(func() error {
+				err := c.readRange(reader, file, 0, bulkReadBytes)
+				assert.InDelta(t, index, finishedCount.Add(1), float64(cap(store.disk.bulkReadSlots)), "the queue keeps its order")
+				return err
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, reads.Wait())
+		require.Greater(t, time.Since(start), 2*localReadTimeout)
+		require.Zero(t, store.remoteReadCount.Load())
+	})
+}
+
+func TestHungDiskBesideADeadServerDelaysOneRead(t *testing.T) {
+	for _, deadID := range []uint64{2, 3} {
+		runCluster(t, 3, func(t *testing.T, c *testCluster) {
+			file := c.addRegion(1, 2, 3).flushFile(chunkBytes, nil)
+			reader := c.nodes[1].store.OpenFile(file)
+			defer reader.Close()
+			c.updateServer(deadID, func(server *pb.Server) { server.Live = false })
+			defer c.blockOperation(1, memfs.OperationRead)()
+			start := time.Now()
+			for range 5 {
+				require.NoError(t, c.readRange(reader, file, 100, 1000))
+			}
+			require.Less(t, time.Since(start), 2*localReadTimeout)
+		})
+	}
 }

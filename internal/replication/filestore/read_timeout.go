@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
@@ -16,73 +17,60 @@ var errLocalReadTimeout = fmt.Errorf("the local read is unfinished after %v", lo
 // If that returns true, it fails with errLocalReadTimeout.
 func (d *disk) readCopyWithTimeout(id fileID, buffer []byte, offset int64, shouldAbandon func() bool) error {
 	return d.readInParts(id, buffer, offset, func(d *disk, id fileID, part []byte, offset int64) error {
-		timeout := readTimer{time.NewTimer(localReadTimeout), shouldAbandon}
-		defer timeout.Stop()
-		return d.readPartWithTimeout(id, part, offset, timeout)
+		return d.readPartWithTimeout(id, part, offset, shouldAbandon)
 	})
 }
 
 // readPartWithTimeout reads in another goroutine and into another buffer, because no read of a
 // file can be canceled. An abandoned read keeps its slots, which bound the number of such threads.
-func (d *disk) readPartWithTimeout(id fileID, buffer []byte, offset int64, timeout readTimer) error {
-	isBulk := len(buffer) > maxPointReadBytes
-	if isBulk && !timeout.sendSignal(d.bulkReadSlots) {
-		return errLocalReadTimeout
-	}
-	releaseBulkSlot := func() {
-		if isBulk {
-			<-d.bulkReadSlots
+func (d *disk) readPartWithTimeout(id fileID, buffer []byte, offset int64, shouldAbandon func() bool) error {
+	slots := []chan struct{}{d.readSlots}
+	if len(buffer) > maxPointReadBytes {
+		if d.readResidentPart(id, buffer, offset) { // Point reads have usually tried that.
+			return nil
 		}
-	}
-	if !timeout.sendSignal(d.readSlots) {
-		releaseBulkSlot()
-		return errLocalReadTimeout
-	}
-	releaseSlots := func() {
-		<-d.readSlots
-		releaseBulkSlot()
-	}
-	if isBulk && d.readResidentPart(id, buffer, offset) { // Point reads have usually tried that.
-		releaseSlots()
-		return nil
+		slots = []chan struct{}{d.bulkReadSlots, d.readSlots}
 	}
 	var err error
-	part, done := bytesutil.AcquireBuffer(len(buffer))[:len(buffer)], make(chan struct{})
+	var startTime atomic.Pointer[time.Time]
+	var part []byte
+	done, abandoned := make(chan struct{}), make(chan struct{})
 	go func() {
-		err = d.readHandle(id, part, offset)
-		releaseSlots()
-		<-done
-	}()
-	if timeout.sendSignal(done) {
-		copy(buffer, part)
-		bytesutil.ReleaseBuffer(part)
-		return err
-	}
-	d.abandonedReadCount.Add(1)
-	go func() {
-		done <- struct{}{}
-		d.abandonedReadCount.Add(-1)
-	}()
-	return errLocalReadTimeout
-}
-
-// readTimer bounds the waits of one part.
-type readTimer struct {
-	*time.Timer
-	shouldAbandon func() bool
-}
-
-// sendSignal reports whether it has sent to channel before the read was abandoned.
-func (t readTimer) sendSignal(channel chan<- struct{}) bool {
-	for {
-		select {
-		case channel <- struct{}{}:
-			return true
-		case <-t.C:
-			if t.shouldAbandon() {
-				return false
+		defer close(done)
+		for _, slot := range slots {
+			select {
+			case slot <- struct{}{}:
+				defer func() { <-slot }()
+			case <-abandoned:
+				return
 			}
-			t.Reset(localReadTimeout)
+		}
+		startTime.Store(new(time.Now()))
+		part = bytesutil.AcquireBuffer(len(buffer))[:len(buffer)]
+		err = d.readHandle(id, part, offset)
+	}()
+	timeout := time.NewTimer(localReadTimeout)
+	defer timeout.Stop()
+	for ; ; timeout.Reset(localReadTimeout) {
+		finishedCount := d.finishedReadCount.Load()
+		select {
+		case <-done:
+			copy(buffer, part)
+			bytesutil.ReleaseBuffer(part)
+			return err
+		case <-timeout.C:
+		}
+		// A queue that advances is no hung disk. Its reads would only add to the load of the other replicas.
+		start := startTime.Load()
+		isLate := start != nil && time.Since(*start) > localReadTimeout/2 || d.finishedReadCount.Load() == finishedCount || d.abandonedReadCount.Load() > 0
+		if isLate && shouldAbandon() {
+			close(abandoned)
+			d.abandonedReadCount.Add(1)
+			go func() {
+				<-done
+				d.abandonedReadCount.Add(-1)
+			}()
+			return errLocalReadTimeout
 		}
 	}
 }
