@@ -86,7 +86,7 @@ type tableClient struct {
 func (c *tableClient) Get(ctx context.Context, key []byte, columns [][]byte, visit driver.RowVisitor) error {
 	s := acquireScratch()
 	defer s.returnToPool()
-	row, err := c.table.GetInto(ctx, key, s.selectColumns(columns), &s.buffer)
+	row, err := c.table.Get(ctx, key, s.selectColumns(columns))
 	if err == nil {
 		visitRow(row, visit)
 	}

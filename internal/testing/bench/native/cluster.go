@@ -74,7 +74,7 @@ func (c *Cluster) SetTTL(ttl time.Duration) { c.ttl = ttl }
 func (c *Cluster) CreateTable(ctx context.Context, table string, splitKeys [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	c.table = c.admin.Table(table).WithRowReuse()
+	c.table = c.admin.Table(table)
 	return c.admin.CreateTable(ctx, client.TableSpec{
 		Name: table, Families: []client.Family{{Name: family, MaxVersions: 1, TTL: c.ttl}}, SplitKeys: splitKeys, ChangeRetention: c.ChangeRetention,
 	})

@@ -71,7 +71,7 @@ func (s *Store) OpenClient(table string) (driver.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tableClient{client: opened, table: opened.Table(table).WithRowReuse()}, nil
+	return &tableClient{client: opened, table: opened.Table(table)}, nil
 }
 
 // GetCoordinatorRequestCount implements driver.Store.
