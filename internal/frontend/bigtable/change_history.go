@@ -45,7 +45,7 @@ func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Ran
 }
 
 // rewindCursor moves current back to callTime. It subtracts the elapsed time from the regions' clocks, which
-// needs no wall clock of the gateway. The result may precede callTime by the fastest reply of a region.
+// needs no wall clock of the gateway. The result may precede callTime by the fastest reply of a region, and its clock's error.
 // A region with change.SteppedClockTime keeps its position.
 func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time, retention time.Duration) (client.ChangeCursor, error) {
 	keys := client.Range{Start: current.Positions[0].Keys.Start, End: current.Positions[len(current.Positions)-1].Keys.End}

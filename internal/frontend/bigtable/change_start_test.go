@@ -11,6 +11,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -232,5 +233,46 @@ func TestSlowRegionStartsNoOtherRegionBeforeAnEarlierRangeDeletion(t *testing.T)
 		time.Sleep(2 * time.Millisecond)
 		changes := f.readChanges(&changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(time.Second))})
 		require.Empty(t, changes)
+	})
+}
+
+func TestChangeStreamStartsAtTheHeadersOfItsCall(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.enableChangeStream()
+		f.putValue("k1", "earlier")
+		time.Sleep(time.Second)
+		var expected []string
+		writeBeforeRequest := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, description, connection, method, options...)
+			time.Sleep(time.Millisecond)
+			expected = append(expected, f.putValue("k1", "later"))
+			time.Sleep(time.Millisecond)
+			return stream, err
+		}
+		delayed := f.dialAdapter(adapterHost+":3", grpc.WithStreamInterceptor(writeBeforeRequest))
+		responses, err := receiveAll(delayed.data.ReadChangeStream(t.Context(), &changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(time.Second))}))
+		require.NoError(t, err)
+		require.Equal(t, expected, listTexts(mergeChanges(t, responses)))
+	})
+}
+
+func TestChangeStreamHasAWriteOfAFormerOwnerWithASmallerClockError(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.enableChangeStream()
+		owner, target := f.findOwner("k1"), f.findOwner("k8")
+		require.NotEqual(t, owner, target)
+		for name := range f.Coordinators {
+			f.Fabric.SetLinkDelay(target, name, 20*time.Millisecond, 20*time.Millisecond)
+		}
+		time.Sleep(time.Minute)
+		f.Fabric.Block(adapterHost, owner)
+		time.AfterFunc(2*time.Millisecond, func() {
+			assert.NoError(t, f.setNatively("k1", "later"))
+			assert.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), target))
+			f.Fabric.Heal()
+		})
+		partition := encodePartition(client.Range{End: []byte("k3")})
+		changes := f.readChanges(&changeRequest{TableName: tableName, Partition: partition, EndTime: timestamppb.New(time.Now().Add(10 * time.Second))})
+		require.Equal(t, []string{"k1 a:q=later"}, listTexts(changes))
 	})
 }

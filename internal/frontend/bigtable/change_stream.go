@@ -100,10 +100,14 @@ type changeReader struct {
 	reservation      admission.Reservation
 }
 
+// callTimeKey is the context key of the time at which the connection's goroutine read the headers of a ReadChangeStream.
+// That precedes the reply to each later call of the connection. The start of the handler does not, and can wait for memory.
+type callTimeKey struct{}
+
 // ReadChangeStream streams the changes of a partition, which may be any key range.
 func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamRequest, stream bigtablepb.Bigtable_ReadChangeStreamServer) error {
-	callTime := time.Now()
-	cursor, endTime, err := parseChangeBounds(request)
+	callTime := stream.Context().Value(callTimeKey{}).(time.Time)
+	cursor, endTime, err := parseChangeBounds(request, callTime)
 	if err != nil {
 		return err
 	}
@@ -179,13 +183,13 @@ func (r *changeReader) followChanges(ctx context.Context, table *client.Table, o
 }
 
 // parseChangeBounds returns an endTime of zero if the request has none.
-func parseChangeBounds(request *bigtablepb.ReadChangeStreamRequest) (cursor client.ChangeCursor, endTime int64, _ error) {
+func parseChangeBounds(request *bigtablepb.ReadChangeStreamRequest, callTime time.Time) (cursor client.ChangeCursor, endTime int64, _ error) {
 	for name, bound := range map[string]*timestamppb.Timestamp{"start_time": request.GetStartTime(), "end_time": request.EndTime} {
 		if bound != nil && (!bound.IsValid() || bound.Seconds <= 0) {
 			return cursor, 0, newInvalidError("%s has seconds=%d and nanos=%d, expected a time after 1970", name, bound.Seconds, bound.Nanos)
 		}
 	}
-	startTime, endTime := time.Now().UnixMicro(), request.EndTime.AsTime().UnixMicro()
+	startTime, endTime := callTime.UnixMicro(), request.EndTime.AsTime().UnixMicro()
 	if request.GetStartTime() != nil {
 		startTime = request.GetStartTime().AsTime().UnixMicro()
 	}

@@ -159,7 +159,10 @@ func (s *Server) listTransportOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(passthroughCodec{encoding.GetCodecV2("proto")}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
-		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+			if info.FullMethodName == bigtablepb.Bigtable_ReadChangeStream_FullMethodName {
+				ctx = context.WithValue(ctx, callTimeKey{}, time.Now())
+			}
 			// The Node client takes a stream that is reset with CANCEL for one that has all its rows.
 			if hasUserAgent(ctx, nodeUserAgent) {
 				pingconn.GetConn(ctx).AvoidCancelCode()

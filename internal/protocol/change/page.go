@@ -12,7 +12,7 @@ const MaxUndividedRowBytes = 1 << 20
 
 // ProbeTime as the time of Query.From asks for no entry, but for the time of the region's last
 // write: Page.Next then follows it. A region with an undecided tail returns ProbeTime.
-// If Query.Until is ProbeTime too, Page.Next has the time that a write would get now, or SteppedClockTime.
+// If Query.Until is ProbeTime too, Page.Next has the least time that any owner could give a write now, or SteppedClockTime.
 const ProbeTime = math.MaxInt64
 
 // SteppedClockTime answers for a region whose change times are ahead after a backward step, and so measure no duration.

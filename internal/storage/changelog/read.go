@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -19,6 +20,8 @@ type View struct {
 	Keys     row.Range
 	Manifest *pb.Manifest
 	Clock    Clock
+	// MaxStampLead is by how much a stamp of Clock may be ahead of cluster time. That of another owner may lead by less.
+	MaxStampLead time.Duration
 	// SourceClock is that of the table's pb.Follower.
 	SourceClock int64
 	// HasUndecidedTail is set if acknowledged changes may follow the watermark.
@@ -40,12 +43,11 @@ func (v *View) ReadPage(query change.Query, clusterTime int64) (change.Page, err
 	}
 	if query.From.Time == change.ProbeTime {
 		switch {
-		case v.HasUndecidedTail:
 		case query.Until == change.ProbeTime && v.Clock.GetNextStamp(clusterTime).Lead != 0:
 			page.Next = change.Position{Time: change.SteppedClockTime}
 		case query.Until == change.ProbeTime:
-			page.Next = change.Position{Time: v.Clock.GetNextStamp(clusterTime).Time}
-		default:
+			page.Next = change.Position{Time: v.Clock.GetNextStamp(clusterTime).Time - v.MaxStampLead.Microseconds()}
+		case !v.HasUndecidedTail:
 			page.Next = change.Position{Time: v.Clock.time + 1}
 		}
 		return page, nil

@@ -39,7 +39,7 @@ func (v *View) ReadChanges(query change.Query, mayBlock bool) (change.Page, erro
 	if hasChangeLog(set.manifest) && (clusterTime-lastTime > watermarkInterval.Microseconds() || lastTime < query.Until && query.Until <= clusterTime) {
 		r.logTime(r.clock.GetWriteTime())
 	}
-	view := changelog.View{Keys: r.keys, Manifest: set.manifest, Clock: r.changeClock, SourceClock: r.sourceClock, HasUndecidedTail: r.GetUndecidedLog() != 0}
+	view := changelog.View{Keys: r.keys, Manifest: set.manifest, Clock: r.changeClock, MaxStampLead: r.commitWait, SourceClock: r.sourceClock, HasUndecidedTail: r.GetUndecidedLog() != 0}
 	view.Sources = changelog.Sources{Store: r.engine.config.Files, Files: set.manifest.ChangeLog.GetFiles(), Memory: v.Memory, MayBlock: mayBlock}
 	view.Buffers[0] = set.active.changes
 	if set.frozen != nil {
