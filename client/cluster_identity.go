@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,21 @@ type clusterNetwork struct {
 	Network
 	*knownCluster
 	requestIDs *requestIDSource
+	// epochIDs has each rpc.Node.EpochID that a connection has reported, as a key.
+	epochIDs sync.Map
+	// needsEpochIDs keeps the client from starting servers, which cannot report theirs yet.
+	needsEpochIDs atomic.Bool
+}
+
+func (extensions) WatchEpochs(c *Client) (listEpochIDs func() []uint64) {
+	network := c.router.network
+	network.needsEpochIDs.Store(true)
+	return func() (epochIDs []uint64) {
+		for epochID := range network.epochIDs.Range {
+			epochIDs = append(epochIDs, epochID.(uint64))
+		}
+		return epochIDs
+	}
 }
 
 // knownCluster is what a client shares with those that OpenSibling derives from it.
@@ -31,9 +47,14 @@ func (extensions) OpenSibling(c *Client, config Config) (*Client, error) {
 func (n *clusterNetwork) GetClusterID() uint64 { return n.clusterID.Load() }
 
 // GetExpectedNode accepts any server, because an address may be that of a load balancer.
-func (*clusterNetwork) GetExpectedNode(string) rpc.ExpectedNode { return rpc.ExpectedNode{} }
+func (n *clusterNetwork) GetExpectedNode(string) rpc.ExpectedNode {
+	return rpc.ExpectedNode{RefusesStartingNode: n.needsEpochIDs.Load()}
+}
 
 func (n *clusterNetwork) ObserveNode(node rpc.Node, maxAge time.Duration) {
+	if node.EpochID != 0 {
+		n.epochIDs.Store(node.EpochID, nil)
+	}
 	if node.ClusterID != 0 && n.adoptCluster(node.ClusterID) == nil && node.ClusterMicroseconds != 0 {
 		n.requestIDs.correctTime(node.ClusterMicroseconds, maxAge)
 	}

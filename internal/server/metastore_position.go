@@ -54,6 +54,7 @@ func (s *Server) guardHistory(ctx context.Context, clusterID uint64) error {
 	if err := s.history.Verify(ctx); err != nil {
 		return s.describeRollback(err)
 	}
+	s.clusterIdentity.history.Store(s.history)
 	// The file then needs no space when the disk is full. storePositions repeats a failed write.
 	_ = s.writePosition(s.history.GetPosition())
 	return nil

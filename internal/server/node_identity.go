@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
@@ -17,6 +18,15 @@ type clusterIdentity struct {
 	// joined is set once the coordinators have the same id. Until then the server
 	// calls any, so that a wrong data directory fails its start.
 	joined atomic.Uint64
+	// history is nil until it has read the metastore. Its stored position may be that of a reverted cluster.
+	history atomic.Pointer[metastore.HistoryGuard]
+}
+
+func (c *clusterIdentity) getEpochID() uint64 {
+	if history := c.history.Load(); history != nil {
+		return history.GetPosition().EpochID
+	}
+	return 0
 }
 
 func (c *clusterIdentity) recordJoin(clusterID uint64) {
@@ -43,6 +53,7 @@ func (s *Server) identifyPort(port *rpc.Server, address string) {
 		clusterTime, _ := s.clusterTime.ReadTime()
 		return rpc.Node{
 			ClusterID: s.clusterIdentity.stored.Load(), Kind: rpc.KindServer, Name: s.config.Record.Name, Address: address, ClusterMicroseconds: clusterTime,
+			EpochID: s.clusterIdentity.getEpochID(),
 		}
 	})
 }

@@ -40,6 +40,7 @@ type follower struct {
 	cluster   *client.Client
 	store     objectstore.Store
 	tableName string
+	history   *consumer.HistoryGuard
 
 	// next is the unwritten segment, of which header and entries are the content.
 	next    segment
@@ -71,7 +72,7 @@ func Follow(ctx context.Context, cluster *client.Client, tableName string, store
 	if err == nil {
 		err = checkDestination(ctx, store)
 	}
-	f := &follower{FollowOptions: options, cluster: cluster, store: store, tableName: tableName}
+	f := &follower{FollowOptions: options, cluster: cluster, store: store, tableName: tableName, history: consumer.NewHistoryGuard(cluster)}
 	if err == nil {
 		err = f.Monitor.RetryTransient(ctx, func() error {
 			clusterID, err := extension.GetClusterID(cluster.Table(tableName), ctx)
@@ -315,7 +316,7 @@ func (f *follower) writeSegment(ctx context.Context) error {
 		f.header.SkippedTimes = consumer.UniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))
 		f.header.ExpiryFreezes = now.ExpiryFreezes
 	}
-	if err := f.header.HistoryPosition.AdvanceIfAvailable(ctx, f.cluster); err != nil {
+	if err := f.history.RenewPosition(ctx, &f.header.HistoryPosition); err != nil {
 		return describeOtherHistory(err, "the last segment")
 	}
 	content, err := encodeSegment(f.header, f.entries)

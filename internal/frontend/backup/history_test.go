@@ -87,3 +87,26 @@ func TestEachSegmentHasNewPositionOfItsFollowersHistory(t *testing.T) {
 		require.Len(t, f.listObjects(segmentDirectory), len(tree))
 	})
 }
+
+func TestFollowerWritesNoSegmentOfANewEpochWithoutALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isReplaced, isBlocked atomic.Bool
+		interceptor := memcluster.NewPositionBlocker(&isBlocked, memcluster.NewHistoryReplacer(&isReplaced))
+		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, CoordinatorCount: 1, Interceptor: interceptor})
+		connection := cluster.OpenClient()
+		f := fixture{t, cluster, connection, connection.Table(sourceName), objectstore.Directory(t.TempDir())}
+		f.createSource()
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		stopFollower := f.startFollower(f.store, time.Hour)
+		time.Sleep(4*segmentInterval + time.Second)
+		isReplaced.Store(true)
+		isBlocked.Store(true)
+		segmentCount := len(f.listObjects(segmentDirectory))
+		cluster.RestartInNewEpoch()
+		time.Sleep(time.Minute)
+		isBlocked.Store(false)
+		time.Sleep(4 * segmentInterval)
+		require.ErrorIs(t, stopFollower(), consumer.ErrOtherHistory)
+		require.Len(t, f.listObjects(segmentDirectory), segmentCount)
+	})
+}

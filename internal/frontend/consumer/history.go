@@ -3,6 +3,8 @@ package consumer
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -41,11 +43,55 @@ func (p *HistoryPosition) Advance(ctx context.Context, cluster *client.Client) e
 	}
 }
 
-// AdvanceIfAvailable is Advance with no error but ErrOtherHistory, because changes are copied without a leader too.
-func (p *HistoryPosition) AdvanceIfAvailable(ctx context.Context, cluster *client.Client) error {
+// HistoryGuard keeps the replies of a reverted cluster from a consumer's output. The start of such a cluster begins
+// an epoch of the metastore, which each server reports before its first reply on a connection.
+type HistoryGuard struct {
+	cluster      *client.Client
+	listEpochIDs func() []uint64
+	// acceptedEpochIDs has, as keys, the epochs that are known to continue the output.
+	acceptedEpochIDs sync.Map
+}
+
+// NewHistoryGuard returns the guard of one output.
+func NewHistoryGuard(cluster *client.Client) *HistoryGuard {
+	return &HistoryGuard{cluster: cluster, listEpochIDs: extension.WatchEpochs(cluster)}
+}
+
+// HasUncheckedEpoch reports whether a reply may be from an epoch that CheckReplies has not accepted.
+func (g *HistoryGuard) HasUncheckedEpoch() bool {
+	return slices.ContainsFunc(g.listEpochIDs(), func(epochID uint64) bool {
+		_, isAccepted := g.acceptedEpochIDs.Load(epochID)
+		return !isAccepted
+	})
+}
+
+// CheckReplies must follow each read and precede its output, whose position is given. If a server is in
+// a new epoch, it advances position, and fails without a leader. Otherwise it makes no call.
+func (g *HistoryGuard) CheckReplies(ctx context.Context, position *HistoryPosition) error {
+	g.acceptedEpochIDs.Store(position.EpochID, nil)
+	epochIDs := g.listEpochIDs()
+	if !g.HasUncheckedEpoch() {
+		return nil
+	}
+	if err := position.Advance(ctx, g.cluster); err != nil {
+		return err
+	}
+	for _, epochID := range epochIDs {
+		g.acceptedEpochIDs.Store(epochID, nil)
+	}
+	return nil
+}
+
+// RenewPosition is CheckReplies that also advances position within an epoch if the cluster has a leader,
+// so that a later revert to the present disks is found. Changes are copied without a leader too.
+func (g *HistoryGuard) RenewPosition(ctx context.Context, position *HistoryPosition) error {
+	earlier := *position
+	if err := g.CheckReplies(ctx, position); err != nil || *position != earlier {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	if err := p.Advance(ctx, cluster); errors.Is(err, ErrOtherHistory) {
+	if err := position.Advance(ctx, g.cluster); errors.Is(err, ErrOtherHistory) {
 		return err
 	}
 	return nil

@@ -58,6 +58,9 @@ func (w *copyWriter) copyDefinition(ctx context.Context, writerToken uint64) err
 	if err := cmp.Or(sourceErr, err); err != nil || source.ErasureDeadline == copied.ErasureDeadline && bytes.Equal(sourceSchema, copied.Attributes[schema.Attribute]) {
 		return err
 	}
+	if w.history.HasUncheckedEpoch() {
+		return errors.New("the source has restarted, and no round has checked its history yet")
+	}
 	alter := &pb.AlterTable{WriterToken: writerToken, ErasureDeadlineMicroseconds: new(source.ErasureDeadline.Microseconds()), SetAttributes: map[string][]byte{schema.Attribute: sourceSchema}}
 	_, err = extension.CallAdmin(w.store.cluster, ctx, &pb.AdminRequest{Table: w.tableName, Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 	return err

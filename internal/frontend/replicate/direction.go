@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
@@ -33,7 +34,7 @@ func checkDirection(ctx context.Context, source, destination *client.Client, sou
 	} else if err != nil {
 		return err
 	} else if destinationInfo.IsFollower {
-		return describeOtherHistory(stored.SourcePosition.AdvanceIfAvailable(ctx, source))
+		return describeOtherHistory(stored.SourcePosition.Advance(ctx, source))
 	}
 	if stored, err = readCopyProgress(ctx, source, sourceInfo); stored.Applied.ClusterID == destinationID && stored.Applied.TableID == destinationInfo.ID {
 		return fmt.Errorf("table %q of the source is a copy of that of the destination; %s", sourceInfo.Name, advice)
@@ -41,10 +42,10 @@ func checkDirection(ctx context.Context, source, destination *client.Client, sou
 	return err
 }
 
-// describeOtherHistory takes nil or a consumer.ErrOtherHistory.
+// describeOtherHistory adds the remedy to a consumer.ErrOtherHistory.
 func describeOtherHistory(err error) error {
-	if err == nil {
-		return nil
+	if !errors.Is(err, consumer.ErrOtherHistory) {
+		return err
 	}
 	return fmt.Errorf("the copy %w; stop this command on a clone, or make a new copy of a source that was reverted", err)
 }

@@ -111,12 +111,12 @@ func newProgressStore(cluster *client.Client, tableName string, followerID uint6
 	return &progressStore{cluster: cluster, key: fmt.Appendf(nil, "%s/%016x", tableName, followerID)}
 }
 
-func (s *progressStore) createProgress(ctx context.Context, cursor client.ChangeCursor, startTime int64) error {
+func (s *progressStore) createProgress(ctx context.Context, first progress) error {
 	spec := client.TableSpec{Name: ProgressTableName, Families: []client.Family{{Name: progressFamily, MaxVersions: 1}}}
 	if err := s.cluster.CreateTable(ctx, spec); err != nil && !errors.Is(err, client.ErrAlreadyExists) {
 		return err
 	}
-	return wrapConflict(s.storeProgress(ctx, progress{Applied: cursor, TimestampMark: new(int64), CreatorStartTime: startTime}), client.ErrTableNotFound) // Another process is creating it.
+	return wrapConflict(s.storeProgress(ctx, first), client.ErrTableNotFound) // Another process is creating it.
 }
 
 func (s *progressStore) loadProgress(ctx context.Context) (loaded progress, _ error) {

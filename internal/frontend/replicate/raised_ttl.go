@@ -176,6 +176,9 @@ func (w *copyWriter) writeUnchangedCells(ctx context.Context, rows []client.Row)
 			}
 		}
 	}
+	if err := w.checkSourceHistory(ctx); err != nil {
+		return err
+	}
 	changes := make([]client.Change, len(rows))
 	for index, scanned := range rows {
 		cells := slices.DeleteFunc(scanned.Cells, func(cell client.Cell) bool { return !isUnchanged[getAddress(scanned.Key, cell)] })

@@ -43,6 +43,7 @@ type replicator struct {
 	source, destination *client.Client
 	tableName           string
 	isSourceCopy        bool
+	history             *consumer.HistoryGuard
 	// ownTokens are the writer token that the process found first, and those that it has drawn.
 	ownTokens map[uint64]bool
 	// copyStartTime is the destination's cluster time when the process first found no copy, or zero.
@@ -52,6 +53,7 @@ type replicator struct {
 // Run creates the copy of tableName in destination unless it exists, and keeps it current until
 // ctx ends or no retry can help.
 func Run(ctx context.Context, source, destination *client.Client, tableName string, options Options) error {
+	history := consumer.NewHistoryGuard(source)
 	// A wrong address fails here, where a later outage is waited for.
 	sourceInfo, err := source.Table(tableName).Describe(ctx)
 	if err != nil {
@@ -63,7 +65,7 @@ func Run(ctx context.Context, source, destination *client.Client, tableName stri
 	if err := options.Monitor.RetryTransient(ctx, func() error { return checkDirection(ctx, source, destination, sourceInfo) }); err != nil {
 		return err
 	}
-	r := &replicator{Options: options, source: source, destination: destination, tableName: tableName, isSourceCopy: sourceInfo.IsFollower, ownTokens: map[uint64]bool{}}
+	r := &replicator{Options: options, source: source, destination: destination, tableName: tableName, isSourceCopy: sourceInfo.IsFollower, history: history, ownTokens: map[uint64]bool{}}
 	err = r.Monitor.RetryTransient(ctx, func() error {
 		writer, err := r.acquireCopy(ctx)
 		if err != nil {
@@ -126,6 +128,7 @@ func (r *replicator) acquireCopy(ctx context.Context) (*copyWriter, error) {
 	writer := &copyWriter{
 		source: extension.WithRaisedUntil(r.source.Table(r.tableName)), table: extension.WithWriterToken(table, newToken),
 		tableName: r.tableName, sourceCluster: r.source, store: store, logger: r.Monitor.Logger, sourceClock: sourceClock{writerToken: newToken}, isSourceCopy: r.isSourceCopy,
+		history: r.history,
 	}
 	writer.progress, err = writer.store.loadProgress(ctx)
 	writer.progress.CreatorStartTime = r.copyStartTime
@@ -162,7 +165,11 @@ func (r *replicator) createCopy(ctx context.Context) error {
 	r.Monitor.Logger.Info("copying a snapshot")
 	return backup.Copy(ctx, r.source, r.destination, r.tableName, r.Transfer, func(ctx context.Context, snapshotName string, cursor client.ChangeCursor) error {
 		follower := &pb.Follower{Id: drawNonzero(), WriterToken: drawNonzero()}
-		if err := newProgressStore(r.destination, r.tableName, follower.Id).createProgress(ctx, cursor, r.copyStartTime); err != nil {
+		first := progress{Applied: cursor, TimestampMark: new(int64), CreatorStartTime: r.copyStartTime}
+		if err := r.history.RenewPosition(ctx, &first.SourcePosition); err != nil {
+			return err
+		}
+		if err := newProgressStore(r.destination, r.tableName, follower.Id).createProgress(ctx, first); err != nil {
 			return err
 		}
 		restore := &pb.RestoreSnapshot{Name: snapshotName, Follower: follower}
@@ -176,11 +183,14 @@ func (r *replicator) followChanges(ctx context.Context, writer *copyWriter) erro
 	if err := writer.repeatPendingRound(ctx); err != nil {
 		return err
 	}
+	if err := writer.checkSourceHistory(ctx); err != nil {
+		return err
+	}
 	defer writer.followDefinition(ctx)()
 	if err := r.applyRounds(ctx, writer, client.ChangeOptions{Follow: !r.IsOnce, Consumer: r.Monitor.Name}, 0); err != nil {
 		return err
 	}
-	if err := writer.checkSourceHistory(ctx); err != nil {
+	if err := writer.renewSourcePosition(ctx); err != nil {
 		return err
 	}
 	return writer.storeFinalProgress(ctx)

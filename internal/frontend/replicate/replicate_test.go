@@ -91,6 +91,7 @@ func (f *fixture) startProcess() <-chan error {
 
 func (f *fixture) acquireWriter() *copyWriter {
 	r := &replicator{Options: newOptions(false), source: f.source.client, destination: f.destination.client, tableName: tableName, ownTokens: map[uint64]bool{}}
+	r.history = consumer.NewHistoryGuard(r.source)
 	writer, err := r.acquireCopy(f.Context())
 	require.NoError(f, err)
 	return writer

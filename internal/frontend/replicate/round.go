@@ -13,7 +13,7 @@ import (
 // finalStoreTimeout bounds the last store of the progress, which outlasts the context.
 const finalStoreTimeout = 2 * time.Second
 
-// historyInterval is the time after which a round checks the history of the source again.
+// historyInterval is the time after which a round renews the position in the history of the source.
 const historyInterval = 3 * time.Second
 
 // copyWriter applies rounds with one writer token. It is unusable after an error.
@@ -31,7 +31,8 @@ type copyWriter struct {
 	// progress may be ahead of the stored one: the end of a round is stored with the start of the next.
 	progress  progress
 	lookahead deletionLookahead
-	// historyTime is that of the last checkSourceHistory.
+	history   *consumer.HistoryGuard
+	// historyTime is that of the last renewSourcePosition.
 	historyTime time.Time
 }
 
@@ -52,21 +53,29 @@ func (w *copyWriter) repeatPendingRound(ctx context.Context) error {
 			break
 		}
 	}
+	if err := w.checkSourceHistory(ctx); err != nil {
+		return err
+	}
 	return w.applyPendingRound(ctx, planRound(w.progress.ReplacedRanges, changes, *end, w.progress.HasAppliedRanges))
 }
 
-// checkSourceHistory fails if the source was reverted to disks that lack changes of the copy.
+// checkSourceHistory follows each read of the source, and fails if that was reverted to disks that lack changes of the copy.
 func (w *copyWriter) checkSourceHistory(ctx context.Context) error {
-	err := w.progress.SourcePosition.AdvanceIfAvailable(ctx, w.sourceCluster)
+	if time.Since(w.historyTime) >= historyInterval {
+		return w.renewSourcePosition(ctx)
+	}
+	return describeOtherHistory(w.history.CheckReplies(ctx, &w.progress.SourcePosition))
+}
+
+func (w *copyWriter) renewSourcePosition(ctx context.Context) error {
+	err := w.history.RenewPosition(ctx, &w.progress.SourcePosition)
 	w.historyTime = time.Now()
 	return describeOtherHistory(err)
 }
 
 func (w *copyWriter) applyRound(ctx context.Context, batch *client.ChangeBatch) error {
-	if time.Since(w.historyTime) >= historyInterval {
-		if err := w.checkSourceHistory(ctx); err != nil {
-			return err
-		}
+	if err := w.checkSourceHistory(ctx); err != nil {
+		return err
 	}
 	plan := planRound(w.progress.ReplacedRanges, batch.Changes, batch.Cursor, false)
 	w.progress.TimestampMark = new(consumer.RaiseTimestampMark(w.progress.getTimestampMark(), batch.Changes))

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,5 +56,56 @@ func TestSourceWithAnotherHistoryChangesNoCopy(t *testing.T) {
 		require.ErrorIs(f, <-result, consumer.ErrOtherHistory)
 		require.ErrorIs(f, f.runOnce(), consumer.ErrOtherHistory)
 		require.Equal(f, expectedRows, f.scanRows(f.destination.table))
+	})
+}
+
+func TestRoundAfterARestartOfTheSourceAwaitsItsHistory(t *testing.T) {
+	for _, isReverted := range []bool{false, true} {
+		for _, leaderDelay := range []time.Duration{0, time.Minute} {
+			t.Run(fmt.Sprintf("isReverted=%t,leaderDelay=%v", isReverted, leaderDelay), func(t *testing.T) {
+				runSites(t, func(f *fixture) {
+					var isReplaced, isBlocked atomic.Bool
+					f.source = startSite(f.T, memcluster.Options{HasSupervisors: true, Interceptor: memcluster.NewPositionBlocker(&isBlocked, memcluster.NewHistoryReplacer(&isReplaced))})
+					require.NoError(f, f.source.client.CreateTable(f.Context(), client.TableSpec{Name: tableName, Families: []client.Family{{Name: "a"}}, ChangeRetention: time.Hour}))
+					f.putRow(f.source.table, "0", "first")
+					require.NoError(f, f.runOnce())
+					result := f.startProcess()
+					time.Sleep(time.Second / 2)
+					expectedRows := f.scanRows(f.destination.table)
+					isReplaced.Store(isReverted)
+					isBlocked.Store(leaderDelay > 0)
+					f.source.RestartInNewEpoch()
+					f.putRow(f.source.OpenClient().Table(tableName), "1", "later")
+					time.Sleep(leaderDelay)
+					isBlocked.Store(false)
+					time.Sleep(10 * time.Second)
+					if isReverted {
+						require.Len(f, result, 1)
+						require.ErrorIs(f, <-result, consumer.ErrOtherHistory)
+						require.Equal(f, expectedRows, f.scanRows(f.destination.table))
+					} else {
+						require.Empty(f, result)
+						f.requireEqualTables()
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestNewConnectionsWithinAnEpochNeedNoLeader(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.source.RestartInNewEpoch()
+		result := f.startProcess()
+		time.Sleep(historyInterval)
+		owner := f.source.FindOwner(tableName, []byte("0"))
+		f.source.KillCoordinator("coordinator-1")
+		f.source.Fabric.Block(memcluster.ClientHost, owner)
+		time.Sleep(time.Minute)
+		f.source.Fabric.Heal()
+		f.putRow(f.source.table, "0", "later")
+		time.Sleep(10 * time.Second)
+		require.Empty(f, result)
+		f.requireEqualTables()
 	})
 }

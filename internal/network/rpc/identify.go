@@ -35,6 +35,8 @@ type Node struct {
 	Address string `json:"address"`
 	// ClusterMicroseconds is zero if the node does not know or tell cluster time.
 	ClusterMicroseconds int64 `json:"cluster_microseconds,string"`
+	// EpochID is the latest epoch of the metastore that a server's process has read, or zero.
+	EpochID uint64 `json:"epoch_id,string,omitempty"`
 }
 
 // ExpectedNode is the request of MethodIdentify.
@@ -46,12 +48,16 @@ type ExpectedNode struct {
 	// coordinator may be an alias, unless the coordinator's own is among CoordinatorAddresses.
 	Address              string   `json:"address"`
 	CoordinatorAddresses []string `json:"coordinator_addresses,omitempty"`
+	// RefusesStartingNode is set by a caller that needs Node.EpochID before any other reply.
+	RefusesStartingNode bool `json:"refuses_starting_node,omitempty"`
 }
 
 func (e *ExpectedNode) checkNode(actual Node) error {
 	isAlias := e.Kind == "" ||
 		e.Kind == KindCoordinator && actual.Kind == KindCoordinator && !slices.Contains(e.CoordinatorAddresses, actual.Address)
 	switch {
+	case e.RefusesStartingNode:
+		return Errorf(codeWrongNode, "reached %s %q, which was starting", actual.Kind, actual.Name)
 	case e.ClusterID != 0 && actual.ClusterID != 0 && e.ClusterID != actual.ClusterID:
 		return Errorf(codeWrongNode, "reached %s %q of cluster %d, expected cluster %d", actual.Kind, actual.Name, actual.ClusterID, e.ClusterID)
 	case actual.HasNoCluster && e.ClusterID != 0:
@@ -93,6 +99,7 @@ func (c *serverConn) handleIdentify(call *Call) {
 		call.ReplyError(Errorf(CodeInvalid, "decode the expected node: %w", err))
 		return
 	}
+	expected.RefusesStartingNode = expected.RefusesStartingNode && c.server.isStarting.Load() // The refusal outlasts the start.
 	c.expectedNode = expected
 	if err := c.checkExpectedNode(); err != nil {
 		call.ReplyError(err)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +25,7 @@ func (n *expectingNetwork) GetExpectedNode(string) ExpectedNode { return n.expec
 // identifiedPair is a client that dials "node:1", and the server there.
 type identifiedPair struct {
 	client                         *Client
+	server                         *Server
 	network                        *expectingNetwork
 	serverClusterID, executedCount atomic.Uint64
 }
@@ -31,7 +33,7 @@ type identifiedPair struct {
 func startIdentifiedPair(t *testing.T, expected ExpectedNode, actual Node) *identifiedPair {
 	fabric, server := memnet.New(1), NewServer(slog.New(slog.DiscardHandler))
 	t.Cleanup(server.Close)
-	pair := &identifiedPair{network: &expectingNetwork{Network: fabric.GetHost("caller"), expected: expected}}
+	pair := &identifiedPair{server: server, network: &expectingNetwork{Network: fabric.GetHost("caller"), expected: expected}}
 	server.SetNodeSource(func() Node {
 		return Node{ClusterID: pair.serverClusterID.Load(), Kind: actual.Kind, Address: actual.Address}
 	})
@@ -93,4 +95,15 @@ func TestConnectionEndsOnceBothSidesKnowThatTheirClustersDiffer(t *testing.T) {
 			requireFailure(t, callWithTimeout(t, pair.client, MethodProbe), FailureHandshake, false)
 		})
 	}
+}
+
+func TestCallerThatRefusesAStartingNodeConnectsAfterItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := startIdentifiedPair(t, ExpectedNode{RefusesStartingNode: true}, Node{})
+		pair.server.SetStarting(true)
+		pair.requireCall(t, false)
+		pair.server.SetStarting(false)
+		time.Sleep(time.Minute)
+		pair.requireCall(t, true)
+	})
 }
