@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
@@ -106,22 +108,24 @@ func (s *Server) authorizeTarget(identity transport.Identity, target *clientrpc.
 	}
 	snapshot, isLeased := s.getLeasedCatalog()
 	table := snapshot.GetTable(target.TableID)
-	switch isAbsent := table == nil && target.TableID != clientrpc.SystemTableID; {
-	case isAbsent && snapshot.GetVersion() < max(1, target.RouteVersion):
+	switch {
+	case target.TableID == clientrpc.SystemTableID || table != nil && isLeased:
+		return access.Authorize(identity, right, table)
+	case snapshot.GetVersion() < max(1, target.RouteVersion):
 		return errCatalogBehind
-	case isAbsent:
-		return snapshot.NewRedirectError(*target, false)
-	case !isLeased:
-		return errLeaseLapsed
+	case table != nil && snapshot.FindTargetRoute(*target).GetServerId() == s.serverID:
+		return errNotOpen
+	default:
+		return snapshot.NewRedirectError(clientrpc.Target{}, false) // Without routes, the client looks the table up again.
 	}
-	return access.Authorize(identity, right, table)
 }
 
-// getLeasedCatalog returns the replica's snapshot. If isLeased and the server has a region, it has every grant,
-// drop and schema that has completed: each waits for the incarnations with a lease.
+// getLeasedCatalog returns the replica's snapshot. If isLeased, it has every grant, drop and schema that has completed:
+// each waits for the incarnations that have not expired. A valid lease shows that only together with a region,
+// because the expiry of an incarnation without one seals no log, and its replicas go on renewing the lease.
 func (s *Server) getLeasedCatalog() (snapshot *catalog.Snapshot, isLeased bool) {
 	current := s.current.Load()
-	hasLease := current.lease.IsValid()
+	isUnexpired := current.lease.IsValid() && slices.ContainsFunc(current.index.Load().sorted, func(owned *ownedRegion) bool { return !owned.isRetired.Load() })
 	snapshot = s.catalog.GetSnapshot()
-	return snapshot, hasLease && snapshot.GetServer(s.serverID).GetIncarnation() == current.id
+	return snapshot, isUnexpired && snapshot.GetServer(s.serverID).GetIncarnation() == current.id
 }

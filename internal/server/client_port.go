@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,11 +59,8 @@ func (s *Server) serveClients() {
 		ClusterID:         s.clusterID,
 		IsFollowing:       s.isFollowingCatalog,
 		GetLeasedSnapshot: s.getLeasedCatalog,
-		OwnsRegion: func() bool {
-			return slices.ContainsFunc(s.current.Load().index.Load().sorted, func(owned *ownedRegion) bool { return !owned.isRetired.Load() })
-		},
-		Synchronize: s.synchronizeCatalog,
-		Authorize:   access.Authorize,
+		Synchronize:       s.synchronizeCatalog,
+		Authorize:         access.Authorize,
 	})
 	port := s.clientServer
 	handleRead := func(method rpc.Method, read readMethod) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
@@ -87,5 +88,41 @@ func TestExpiredIncarnationWithoutRegionsDescribesNoTable(t *testing.T) {
 				f.Fabric.Heal()
 			}
 		})
+	})
+}
+
+func TestExpiredIncarnationWithoutRegionsRefusesNoGrantedRight(t *testing.T) {
+	runSecuredCluster(t, func(t *testing.T, f *securedFixture) {
+		const name = "server-4"
+		require.NotEqual(t, name, f.findOwner("a"))
+		catalog := f.Servers[name].GetCatalog()
+		request := encodeGet(clientrpc.Target{TableID: catalog.GetTableByName(tableName).Id, RouteVersion: catalog.GetVersion(), Key: []byte("a")})
+		f.Fabric.Isolate(name)
+		grant := &pb.AdminRequest_SetGrant{SetGrant: &pb.SetGrant{Client: "billing", Right: pb.Right_RIGHT_READ}}
+		_, err := f.Coordinators[coordinatorNames[0]].CallAdmin(t.Context(), &pb.AdminRequest{Table: tableName, Operation: grant})
+		require.NoError(t, err)
+		f.Fabric.Heal()
+		f.Fabric.Partition([]string{name}, coordinatorNames)
+		connection := rpc.NewClient(f.loadCredentials("clients/billing").NewClientNetwork(f.GetClientConfig().Network), name+memcluster.ClientPort)
+		defer connection.Close()
+		for range 100 {
+			err := f.callMethod(connection, rpc.MethodGet, request)
+			require.Equal(t, rpc.CodeWrongServer, rpc.GetCode(err), "%v", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestClientWithoutARightIsRefusedAfterItsCachedOwnerHasLostAllRegions(t *testing.T) {
+	runSecuredCluster(t, func(t *testing.T, f *securedFixture) {
+		require.NoError(t, f.table.Grant(t.Context(), "billing", client.RightRead))
+		table := f.openClientAs("clients/billing").Table(tableName)
+		for _, target := range []string{"server-4", f.findOwner("a")} {
+			_, err := table.Get(t.Context(), []byte("a"), nil)
+			require.NoError(t, err)
+			require.NoError(t, f.table.MoveRegion(t.Context(), []byte("a"), target))
+			_, err = table.Mutate(t.Context(), newPut("a", "v"))
+			require.ErrorIs(t, err, client.ErrPermissionDenied)
+		}
 	})
 }

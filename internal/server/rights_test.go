@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
@@ -113,11 +114,20 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 			return callers["set_grant"] == "admin:admin" && callers["delete_range"] == "client:billing"
 		})
 
-		// A redirect would reveal the keys of a route.
+		// A redirect must not reveal the keys of a route. A server without a region may have missed a grant, and so refuses nothing for good.
 		network := transport.TLS{Base: f.Fabric.GetHost(memcluster.ClientHost), DialConfig: loadCredentials("clients/billing").NewDialConfig()}
-		for name := range f.Servers {
+		for name, running := range f.Servers {
 			connection := rpc.NewClient(network, name+memcluster.ClientPort)
-			require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, rpc.MethodGet, encodeGet(f.newTarget("a")))))
+			err := f.callMethod(connection, rpc.MethodGet, encodeGet(f.newTarget("a")))
+			if name == f.findOwner("a") {
+				require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(err))
+			} else {
+				redirect, update := new(rpc.Error), &pb.RouteUpdate{}
+				require.ErrorAs(t, err, &redirect)
+				require.Equal(t, rpc.CodeWrongServer, redirect.Code)
+				require.NoError(t, proto.Unmarshal(redirect.Detail, update))
+				require.True(t, proto.Equal(&pb.RouteUpdate{Version: running.GetCatalog().GetVersion()}, update), "%v", update)
+			}
 			require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, rpc.MethodBeginTransfer, nil)))
 			connection.Close()
 		}

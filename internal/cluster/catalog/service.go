@@ -23,7 +23,7 @@ const (
 
 var (
 	errNotFollowing     = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
-	errLateCoordinators = rpc.Errorf(rpc.CodeUnavailable, "the coordinators are late, and the server has no region")
+	errLateCoordinators = rpc.Errorf(rpc.CodeUnavailable, "the coordinators are late, and the server has no region or no lease")
 )
 
 // ServiceConfig configures a Service.
@@ -33,10 +33,8 @@ type ServiceConfig struct {
 	// IsFollowing reports whether the server is in contact with the coordinators,
 	// so that the replica receives their changes. Nil means always.
 	IsFollowing func() bool
-	// GetLeasedSnapshot returns the replica's snapshot, and whether it is of an incarnation that holds a lease. Nil means never.
+	// GetLeasedSnapshot returns the replica's snapshot, and whether it has every completed grant, drop and schema. Nil means never.
 	GetLeasedSnapshot func() (*Snapshot, bool)
-	// OwnsRegion reports whether that incarnation serves a region. GetLeasedSnapshot requires it.
-	OwnsRegion func() bool
 	// Synchronize returns once the replica has every change committed before the
 	// call. It precedes only the answers that a stale replica would get wrong: a
 	// missing table, a missing right and the list of tables. It is optional.
@@ -148,33 +146,31 @@ func (s *Service) listTables(ctx context.Context, request *pb.ListTablesRequest)
 	})}, nil
 }
 
-// selectListedSnapshot returns the current snapshot. For a table that the caller may read, the replica's
-// suffices if the coordinators are late, because a grant, a drop and a new schema wait for every server with a lease
-// and a region. The lease of one without a region can outlast its expiry, so it sends the caller to another.
+// selectListedSnapshot returns the current snapshot. For a table that the caller may read, a leased
+// one suffices if the coordinators are late. A server without one sends the caller to another.
 func (s *Service) selectListedSnapshot(ctx context.Context, lastKnownTable string) (*Snapshot, error) {
-	findLastKnown := func() *Snapshot {
-		snapshot, isLeased := s.config.GetLeasedSnapshot()
-		if table := snapshot.GetTableByName(lastKnownTable); isLeased && isReady(table) && s.checkReadRight(ctx, table) == nil {
-			return snapshot
-		}
-		return nil
+	hasTable := func(snapshot *Snapshot) bool {
+		table := snapshot.GetTableByName(lastKnownTable)
+		return isReady(table) && s.checkReadRight(ctx, table) == nil
 	}
-	if findLastKnown() != nil {
-		if s.config.IsFollowing() {
-			synchronizationContext, cancel := context.WithTimeout(ctx, lastKnownTimeout)
-			defer cancel()
-			if snapshot, err := s.getCurrentSnapshot(synchronizationContext); err == nil {
-				return snapshot, nil
-			}
-		}
-		if !s.config.OwnsRegion() {
-			return nil, errLateCoordinators
-		}
-		if snapshot := findLastKnown(); snapshot != nil {
+	if !hasTable(s.config.Replica.GetSnapshot()) {
+		return s.getCurrentSnapshot(ctx)
+	}
+	if s.config.IsFollowing() {
+		synchronizationContext, cancel := context.WithTimeout(ctx, lastKnownTimeout)
+		defer cancel()
+		if snapshot, err := s.getCurrentSnapshot(synchronizationContext); err == nil {
 			return snapshot, nil
 		}
 	}
-	return s.getCurrentSnapshot(ctx)
+	switch snapshot, isLeased := s.config.GetLeasedSnapshot(); {
+	case !isLeased:
+		return nil, errLateCoordinators
+	case hasTable(snapshot):
+		return snapshot, nil
+	default:
+		return s.getCurrentSnapshot(ctx)
+	}
 }
 
 func isReady(table *pb.Table) bool {

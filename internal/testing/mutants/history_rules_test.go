@@ -1,0 +1,21 @@
+package mutants_test
+
+func init() { mutants = append(mutants, historyMutants...) }
+
+var historyMutants = []mutant{
+	{
+		"a lease without a region shows no current catalog",
+		"server/authorization.go", "isUnexpired := current.lease.IsValid() && slices", "isUnexpired := current.lease.IsValid() || slices",
+		"server", "WithoutRegionsRefusesNoGrantedRight",
+	},
+	{
+		"a consumer checks each new epoch of its source",
+		"frontend/consumer/history.go", "return !isAccepted", "return !isAccepted && false",
+		"frontend/replicate", "RestartOfTheSourceAwaitsItsHistory",
+	},
+	{
+		"a change stream starts before the error of a region's clock",
+		"storage/changelog/read.go", " - v.MaxStampLead.Microseconds()", "",
+		"frontend/bigtable", "SmallerClockError",
+	},
+}
