@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -119,14 +120,16 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 		for name, running := range f.Servers {
 			connection := rpc.NewClient(network, name+memcluster.ClientPort)
 			err := f.callMethod(connection, rpc.MethodGet, encodeGet(f.newTarget("a")))
-			if name == f.findOwner("a") {
+			catalog := running.GetCatalog()
+			index := slices.IndexFunc(catalog.ListServers(), func(record *pb.Server) bool { return record.Name == name })
+			if len(catalog.ListRoutesOf(catalog.ListServers()[index].Incarnation, 0)) > 0 {
 				require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(err))
 			} else {
 				redirect, update := new(rpc.Error), &pb.RouteUpdate{}
 				require.ErrorAs(t, err, &redirect)
 				require.Equal(t, rpc.CodeWrongServer, redirect.Code)
 				require.NoError(t, proto.Unmarshal(redirect.Detail, update))
-				require.True(t, proto.Equal(&pb.RouteUpdate{Version: running.GetCatalog().GetVersion()}, update), "%v", update)
+				require.True(t, proto.Equal(&pb.RouteUpdate{Version: catalog.GetVersion()}, update), "%v", update)
 			}
 			require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, rpc.MethodBeginTransfer, nil)))
 			connection.Close()
