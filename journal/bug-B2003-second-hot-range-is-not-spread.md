@@ -1,8 +1,11 @@
 # B2003: a second hot range is not spread for an hour
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 - **Found by:** a model that tested 0.6.0.
-- **Symptom:** A key range is hot, cools down, and then another range of the same region is hot: the balancer leaves the second on one server.
-- **Cause,** in that model's words, with the line numbers of 0.6.0: internal/coordinator/balancer.go:177-178 remembers the neighbor of the first and of the last part of each split by load for an hour (`loadSplitMemory`). Those two parts hold the whole rest of the former region. internal/coordinator/balancer_input.go:66-68 sets `HasMovingLoad` on such a part whenever its neighbor has under a tenth of its requests, which is true of any later hot range once the first has cooled, however steady and uniform it is. `isDivisible` (planning/relief.go) then treats it like a single hot row. Read, and it matches the runs: the first range of 1,000 rows was on 4 of 4 servers within 15 s; the second (15,000 uniform gets a second, 50,000 rows away) was still one region on one server after 43 s, with the other three idle. The hour is from the code; I did not wait for it. A change of leader forgets the memory (read).
-- **Test:** The script `control/second-hot-range-is-not-spread`, which is expected to fail.
+- **Symptom:** A key range was hot, was spread, and cooled down. Another range of the same former region, with 15,000 gets a second, was still on one server after 43 s.
+- **Cause:** A load that moves through the keys ends up in the first or last part of a split. So for an hour such a part was not split while its neighbor had under a tenth of its requests. Any later hot range looks like that, because those two parts hold all other keys of the region.
+- **Fix:** The leader forgets a part as soon as, 10 s or more after the split, it has at most 1.5 times its first rate. A moving load makes that rate grow from the start, whereas a steady or ended one does not. The hold is 10 s, and four times as long after each further split of the same moving load, up to an hour.
+- **Rejected:** Forgetting a part whose neighbor still has load after 10 s. A load that passed its own width in 40 s then had five splits in 160 s.
+- **Cost:** A moving load is split six times in its first hour instead of once. Ranges that each stay hot for under 10 s after their split, without a pause, count as one moving load.
+- **Test:** `TestEachHotRangeOfARegionIsSpread`, and `TestLoadThatMovesThroughTheKeysIsSplitRarely` for the hold.

@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	// membershipDelay is how long the balancer waits after a server joins, leaves or fails, so
-	// that it sees the others of a group.
-	membershipDelay = 2 * time.Second
 	// failureExemption is how long the balancer skips a region after a failed
 	// attempt, and splitExemption how long after its owner found no split key.
 	failureExemption = 30 * time.Second
@@ -49,12 +46,13 @@ type balancer struct {
 
 	// The keys are region ids. The passes skip an exempt region.
 	exemptions, lacksSplitKey syncutil.ExpiringMap[uint64, bool]
-	// siblingIDs holds the neighbor of the first and of the last part of each recent split by load.
-	siblingIDs syncutil.ExpiringMap[uint64, uint64]
+	outerParts                syncutil.ExpiringMap[uint64, *outerPart]
 	// pendingSteps holds the steps that have not ended, by region id.
 	pendingSteps syncutil.Map[uint64, balanceStep]
 	// requestRates holds the rates of the last pass by region id, for the regions that have since moved.
 	requestRates map[uint64]float64
+	// eligibleTimes holds, by incarnation, the first of the consecutive passes that have found it eligible.
+	eligibleTimes map[uint64]time.Time
 }
 
 // runPasses plans one pass per report interval, and one as soon as the parts of a split by load can move.
@@ -66,9 +64,7 @@ func (b *balancer) runPasses() {
 	defer executions.Wait()
 	passRequests := make(chan struct{}, 1)
 	for clock.WaitForSignal(b.termCtx, passRequests, b.sampler.getReportInterval()) {
-		if queryCluster(b.tracker, func(c clusterView) bool {
-			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < membershipDelay
-		}) {
+		if queryCluster(b.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
 			continue
 		}
 		planner := b.loads.newPlanner()
@@ -174,8 +170,8 @@ func (b *balancer) executePlannedSplit(split planning.Split) error {
 		}
 	}
 	if last := len(parts) - 1; last > 0 {
-		b.siblingIDs.Set(parts[0].RegionId, parts[1].RegionId, loadSplitMemory)
-		b.siblingIDs.Set(parts[last].RegionId, parts[last-1].RegionId, loadSplitMemory)
+		b.recordOuterPart(route.RegionId, parts[0].RegionId, parts[1].RegionId)
+		b.recordOuterPart(route.RegionId, parts[last].RegionId, parts[last-1].RegionId)
 	}
 	// After an error, the periodic reports measure the parts.
 	_ = b.sampler.caller.checkOpen(b.termCtx, route.Incarnation, parts, 0)

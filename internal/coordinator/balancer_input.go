@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,10 +13,8 @@ const (
 	// stabilizationDelay is how long the balancer leaves a region that has opened. Only a
 	// new region on a hot server need not wait.
 	stabilizationDelay = 5 * time.Second
-	// A load that moves slowly through the key space ends up in the first or last part of every split. So for
-	// loadSplitMemory, that part is not split by load again while its neighbor has under minSiblingShare of its requests.
-	loadSplitMemory = time.Hour
-	minSiblingShare = 0.1
+	// arrivalDelay is how long a server must have been eligible to receive a region, so that the others of its group count too.
+	arrivalDelay = 2 * time.Second
 	// regionCapacityDivisor keeps a region so small that its compaction fits the reserve of a full disk.
 	regionCapacityDivisor = 64
 	// windowsPerRegion windows of the greatest size make a region split too, which bounds the time of its move.
@@ -34,13 +33,14 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) planning.Balan
 		}
 	}
 	snapshot, now, requestRates := b.tracker.getCatalog(), b.timeKeeper.ReadClock(), make(map[uint64]float64, len(b.requestRates))
+	b.markArrivals(planner.Eligible)
 	for _, server := range planner.Eligible {
 		sample := b.sampler.getRecentSample(server.Incarnation)
 		if sample == nil || sample.report.Impairment != "" {
 			continue
 		}
 		input.Servers, server.Disk.FreeBytes = append(input.Servers, server), sample.report.DiskFreeBytes
-		server.Saturation, server.IsConnectingClients = sample.saturation.getSustained(), sample.report.IsConnectingClients
+		server.Saturation, server.IsArriving = sample.saturation.getSustained(), server.IsArriving || sample.report.IsConnectingClients
 		for _, owned := range b.tracker.listOwnedRegions(server.Incarnation) {
 			regionID, table := owned.Route.RegionId, snapshot.GetTable(owned.Route.TableId)
 			planner.AddStoredBytes(owned.Manifest)
@@ -62,13 +62,20 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) planning.Balan
 			input.Regions, requestRates[regionID] = append(input.Regions, region), region.RequestRate
 		}
 	}
-	for _, region := range input.Regions {
-		if siblingRate, hasSibling := requestRates[b.siblingIDs.Get(region.Route.RegionId)]; hasSibling && siblingRate < minSiblingShare*region.RequestRate {
-			region.HasMovingLoad = true
-		}
-	}
+	b.markMovingLoads(input.Regions, requestRates)
 	b.requestRates, input.SplitLimits = requestRates, b.getSplitLimits(input.Servers)
 	return input
+}
+
+// markArrivals sets IsArriving for the servers that have just become eligible, or whose own regions may not return yet.
+func (b *balancer) markArrivals(servers []*planning.Candidate) {
+	eligibleTimes, now := make(map[uint64]time.Time, len(servers)), time.Now()
+	for _, server := range servers {
+		eligibleTimes[server.Incarnation] = cmp.Or(b.eligibleTimes[server.Incarnation], now)
+		server.IsArriving = now.Sub(eligibleTimes[server.Incarnation]) < arrivalDelay || b.loads.isUnproven.Get(server.ProcessId) ||
+			queryCluster(b.tracker, func(c clusterView) bool { return now.Before(c.getFailbackTime(server.Id)) })
+	}
+	b.eligibleTimes = eligibleTimes
 }
 
 // describeRegion sets the load and the state of region from its sample.

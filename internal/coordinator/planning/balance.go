@@ -122,7 +122,7 @@ func (s *balanceServer) hasBudget(maxMoveCount int) bool {
 
 // isAvailable reports whether the server may take part in a further step that can wait.
 func (s *balanceServer) isAvailable(maxMoveCount int) bool {
-	return s.PendingStepCount == 0 && !s.IsConnectingClients && s.hasBudget(maxMoveCount)
+	return s.PendingStepCount == 0 && !s.IsArriving && s.hasBudget(maxMoveCount)
 }
 
 // mayCopy reports whether the server may send or receive a further region for the disks or the successors.

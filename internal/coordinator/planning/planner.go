@@ -30,8 +30,8 @@ type Candidate struct {
 	// ReturningCount counts the regions of other owners that are to return to it.
 	ReturningCount int
 	Saturation     Saturation
-	// IsConnectingClients is set while a server that has started takes their handshakes. The balancer waits for that.
-	IsConnectingClients bool
+	// IsArriving is set for a server that has just started or returned. It counts in the means, but receives no region.
+	IsArriving bool
 	// PendingStepCount counts the steps of the balancer's earlier passes that it has yet to execute.
 	PendingStepCount int
 	// CopyCount counts the pending and planned moves in which it sends or receives files.

@@ -165,7 +165,7 @@ func (b *balancePass) selectReceiver(source *balanceServer, region *Region, maxR
 	}
 	for _, server := range b.servers {
 		hasBudget := server.PendingStepCount < maxPendingStepCount && (server.hasBudget(maxUrgentMovesPerServer) || slices.Contains(region.Manifest.ReplicaServerIds, server.Id))
-		if hasBudget && !server.isHot && !server.IsConnectingClients && server.rate+rate <= maxRate && rate <= b.getProcessorRoom(server, reliefLimit) &&
+		if hasBudget && !server.isHot && !server.IsArriving && server.rate+rate <= maxRate && rate <= b.getProcessorRoom(server, reliefLimit) &&
 			b.canStore(server, region) && (best == nil || getScore(server) < getScore(best)) {
 			best = server
 		}
