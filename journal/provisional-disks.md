@@ -2,7 +2,7 @@
 
 ## The problem
 
-A server that finds an empty directory cannot tell a replaced disk from a missing mount. In the first case it must take writes. In the second, whatever it stores vanishes when the mount returns.
+A server that finds an empty directory cannot tell from its contents a replaced disk from a missing mount. In the first case it must take writes. In the second, whatever it stores vanishes when the mount returns.
 
 Release 0.6.0 had three guards for that question, and testers passed each:
 
@@ -21,7 +21,7 @@ The leader accepts the disks when both of these hold:
 1. Nothing awaits the former disks: each of their files has a confirmed copy, and each log that lists them is recovered.
 2. The provisional and the absent servers are on at most two machines. Each later write then has a copy on a disk that is not in doubt.
 
-Otherwise `status` names the servers, and the operator mounts the disks or runs `declare-gone`. [The format](../docs/formats/log.md#disks-and-declarations) has the details. The guard of L360 was deleted, and came back after [L2362](bug-L2362-rolling-restart-without-mounts.md). The other two apply only to [servers of earlier releases](bug-L2360-mixed-releases-without-mounts.md). The probe of [H114](bug-H114-successor-answers-owner-probe.md) stays: it keeps regions from a dead process on any disk.
+It never accepts a directory that has [lost its mount](bug-L2362-rolling-restart-without-mounts.md). Otherwise `status` names the servers, and the operator mounts the disks or runs `declare-gone`. [The format](../docs/formats/log.md#disks-and-declarations) has the details. The guard of L360 was deleted, and came back after [L2362](bug-L2362-rolling-restart-without-mounts.md). The other two apply only to [servers of earlier releases](bug-L2360-mixed-releases-without-mounts.md). The probe of [H114](bug-H114-successor-answers-owner-probe.md) stays: it keeps regions from a dead process on any disk.
 
 ## Options
 
@@ -39,7 +39,7 @@ Otherwise `status` names the servers, and the operator mounts the disks or runs 
 
 - Three machines whose disks are replaced together need `declare-gone`, also if nothing was lost. So does one beside two absent machines, unless those return or their data is repaired.
 - A replaced server waits for one round of reports and one check of its files before it gets regions.
-- Two unmounted machines that lack nothing are accepted, like two replaced disks. If all servers then crash and the mounts return, a log can have one original disk. It waits for `--accept-data-loss`, which loses no row.
-- Servers that are unmounted one after the other, each after the repair of the last, are replacements. Mounting three of the former disks at once then makes the cluster wait, and the disks in the mount points have the data.
+- Two machines on wrong directories that lack nothing are accepted, like two replaced disks. If all servers then crash and the mounts return, a log can have one original disk. It waits for `--accept-data-loss`, which loses no row.
+- Servers that start on other paths one after the other, or without mounts that no record has, are replacements. If three then return to the former disks at once, the cluster waits, and accepts no loss.
 - An older copy of a disk has the same ids, and is not noticed here.
 - Under a leader of 0.6.0 or earlier, a server accepts its own disks, and that leader's guards apply. Three servers with only new data disks stay provisional.

@@ -120,6 +120,9 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 	if err != nil {
 		return stored, err
 	}
+	if cause := a.tracker.describeHiddenDisks(); cause != "" && proposal.Declaration.AcceptDataLoss && !isRepeated {
+		return stored, rpc.Errorf(rpc.CodeInvalid, "nothing was changed, because %s", cause)
+	}
 	if err := noderpc.CheckDeclaration(declaration, proposal); err != nil && !isRepeated {
 		return stored, err
 	}

@@ -68,7 +68,9 @@ func (r *statusReporter) addProposal(ctx context.Context, status *pb.ClusterStat
 	if err != nil && ctx.Err() == nil {
 		r.config.Logger.Warn("the status omits the proposal", "error", err)
 	}
-	status.Proposal = proposal
+	if !proposal.GetDeclaration().GetAcceptDataLoss() || r.tracker.describeHiddenDisks() == "" {
+		status.Proposal = proposal
+	}
 }
 
 // assessDeclaration says what is lost if the copies on servers are gone.

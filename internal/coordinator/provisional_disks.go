@@ -3,7 +3,9 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -11,7 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
-// A server cannot tell a replaced disk from a missing mount. What it stored on the latter would vanish when
+// A server cannot always tell a replaced disk from a missing mount. What it stored on the latter would vanish when
 // the mount returns, so it is provisional until the leader or an operator accepts its disks.
 // See journal/provisional-disks.md.
 
@@ -33,13 +35,14 @@ func (a *admin) acceptDisks(ctx context.Context, _ uint64) error {
 }
 
 // attemptAcceptance accepts the disks of the live provisional servers, if nothing awaits their former ones, and
-// a return to those could not take every copy of a later write.
+// a return to those could not take every copy of a later write. It leaves one without its mount to the operator,
+// because a rolling restart would move all data into the mount points.
 func (a *admin) attemptAcceptance(ctx context.Context) error {
 	// A crashed server is live until its fence, so only an answer shows which disks it has.
 	samples := a.sampler.collectSamples(ctx, 0)
 	servers := a.tracker.directory.ListServers()
-	provisional := listProvisionalServers(servers)
-	if queryCluster(a.tracker, func(c clusterView) int { return c.countUncertainMachines(servers, samples) }) >= placement.ReplicaCount {
+	provisional := slices.DeleteFunc(listProvisionalServers(servers), func(server *pb.Server) bool { return server.FindUnmountedDirectory() != "" })
+	if len(provisional) == 0 || queryCluster(a.tracker, func(c clusterView) int { return c.countUncertainMachines(servers, samples) }) >= placement.ReplicaCount {
 		return nil
 	}
 	if isAwaited, err := a.status.awaitsFormerDisks(ctx, provisional); isAwaited || err != nil {
@@ -107,12 +110,34 @@ func (r *statusReporter) awaitsFormerDisks(ctx context.Context, servers []*pb.Se
 
 // newProvisionalBlocker returns the zero value if no live server is provisional.
 func (t *tracker) newProvisionalBlocker() (current blocker) {
+	var causes []string
 	for _, server := range listProvisionalServers(t.directory.ListServers()) {
 		current.serverIDs = append(current.serverIDs, server.Id)
+		if path := server.FindUnmountedDirectory(); path != "" && len(causes) == 0 {
+			causes = append(causes, fmt.Sprintf("; %s on %s is no longer on a mount of its own", path, server.Name))
+		}
+	}
+	if cause := t.describeHiddenDisks(); cause != "" {
+		causes = append(causes, "; "+cause)
 	}
 	if current.lackingIDs = current.serverIDs; len(current.serverIDs) > 0 {
 		current.description = "no region and no write goes to " + t.describeServers(current.serverIDs) +
-			", whose disks differ from the former ones: check --data-dir, --journal-dir and the mounts"
+			", whose disks differ from the former ones: check --data-dir, --journal-dir and the mounts" + strings.Join(causes, "")
 	}
 	return current
+}
+
+// describeHiddenDisks returns "" unless enough servers for every copy of a write have returned to earlier
+// directories. The writes are then in their later ones, which an accepted loss would give up.
+func (t *tracker) describeHiddenDisks() string {
+	returned := slices.DeleteFunc(listProvisionalServers(t.directory.ListServers()), func(server *pb.Server) bool { return !server.HasEarlierDisks() })
+	if placement.CountMachines(returned, (*pb.Server).GetLive) < placement.ReplicaCount {
+		return ""
+	}
+	var serverIDs []uint64
+	for _, server := range returned {
+		serverIDs = append(serverIDs, server.Id)
+	}
+	return t.describeServers(serverIDs) + " have returned to earlier directories, and their last writes are in the later ones, which a mount may hide: " +
+		"start them on those or, if those are lost, delete the identity.json beside each log/ and restart them"
 }

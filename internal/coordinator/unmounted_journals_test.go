@@ -1,30 +1,113 @@
 package coordinator_test
 
 import (
-	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+	"github.com/kobalt-grid/regiondb/internal/protocol/health"
+	"github.com/kobalt-grid/regiondb/internal/server"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
-func TestRollingRestartWithoutJournalMountsLosesNoWrite(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runDirectoryCluster(t, func(t *testing.T, d *directoryFixture) {
-		d.next = directories{"/data", "/empty-journal"}
-		for _, name := range d.names {
-			require.NoError(t, d.StopServer(name))
-			d.StartServer(name)
-			d.waitUntilHealthy()
+func TestOnlyAMissingMountKeepsAnEmptyDirectoryProvisional(t *testing.T) {
+	const path = "/mnt/a disk/regiondb"
+	ownDisk := procfs.MountInfo{MountPoint: `/mnt/a\040disk`, Root: "/"}
+	for name, test := range map[string]struct {
+		former, present procfs.MountInfo
+		isUnmounted     bool
+	}{
+		"unmounted":                {ownDisk, procfs.MountInfo{MountPoint: `/mnt/a\040disk2`, Root: "/"}, true},
+		"unmounted bind mount":     {procfs.MountInfo{MountPoint: path, Root: "/disks/1"}, procfs.MountInfo{MountPoint: "/mnt", Root: "/"}, true},
+		"unmounted below a volume": {procfs.MountInfo{MountPoint: path, Root: "/regiondb"}, procfs.MountInfo{MountPoint: path, Root: "/host/disk/regiondb"}, true},
+		"replaced":                 {ownDisk, ownDisk, false},
+		"replaced volume":          {procfs.MountInfo{MountPoint: path, Root: "/volumes/1"}, procfs.MountInfo{MountPoint: path, Root: "/volumes/2"}, false},
+		"first disk of its own":    {procfs.MountInfo{MountPoint: "/other", Root: "/"}, ownDisk, false},
+	} {
+		for _, journalDirectory := range []string{"", path} {
+			t.Run(fmt.Sprintf("%s,isJournal=%t", name, journalDirectory != ""), func(t *testing.T) {
+				mount := &test.former
+				configure := func(config *server.Config) {
+					mounts := []*procfs.MountInfo{{MountPoint: "/", Root: "/"}, mount}
+					config.ListMounts = func() ([]*procfs.MountInfo, error) { return mounts, nil }
+					if config.JournalDirectory = journalDirectory; journalDirectory == "" {
+						config.DataDirectory = path
+					}
+				}
+				runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: configure}, 4, func(t *testing.T, f *fixture) {
+					const name = "server-1"
+					f.writeFilesAndLog()
+					require.NoError(t, f.StopServer(name))
+					mount = &test.present
+					originalDisks := f.restartOnDisks([]string{name}, map[string]*memfs.FS{})
+					if test.isUnmounted {
+						f.requireUnmounted(name, path)
+						if journalDirectory == "" {
+							require.NoError(t, f.declareGone(false, name))
+						} else {
+							mount = &test.former
+							f.restartOnDisks([]string{name}, originalDisks)
+						}
+					}
+					f.waitUntilHealthy()
+					require.NoError(t, f.Servers[name].CheckHealth())
+					f.requireRows()
+				})
+			})
 		}
-		d.writeRows("in the mount points")
-		d.stopServers(false)
-		require.Zero(t, d.startServers(0, originalDirectories))
-		ctx, cancel := context.WithTimeout(t.Context(), 35*time.Second)
-		defer cancel()
-		_, err := d.table.Get(ctx, formatKey(0), nil)
-		openbug.RequireCorrect(t, err == nil, "an acknowledged row is unreadable on the original disks: %v", err)
-	})
+	}
+}
+
+// requireUnmounted checks that the cluster serves without the server, and that a rolling restart ends there.
+func (f *fixture) requireUnmounted(name, path string) {
+	time.Sleep(time.Minute)
+	require.ErrorContains(f.t, f.Servers[name].CheckHealth(), path+" is not mounted")
+	require.Contains(f.t, strings.Join(f.getStatus().Blockers, "\n"), path+" on "+name+" is no longer on a mount")
+	require.ErrorContains(f.t, health.CheckStop(f.getStatus(), "server-2"), "live servers would remain on 2 machines")
+	f.requireProposal(false, name)
+	f.requireRows()
+	require.Len(f.t, f.writeProbeRows(), 2)
+}
+
+// The servers know no mounts here, as after an upgrade from release 0.6.0, or with another --journal-dir.
+func TestReturnToEarlierDirectoriesAcceptsNoLossOfTheLaterOnes(t *testing.T) {
+	for _, areLaterLost := range []bool{false, true} {
+		t.Run(fmt.Sprintf("areLaterLost=%t", areLaterLost), func(t *testing.T) {
+			runDirectoryCluster(t, func(t *testing.T, d *directoryFixture) {
+				mountPoints := directories{"/data", "/empty-journal"}
+				d.next = mountPoints
+				for _, name := range d.names {
+					require.NoError(t, d.StopServer(name))
+					d.StartServer(name)
+					d.waitUntilHealthy()
+				}
+				d.writeRows("in the mount points")
+				d.stopServers(false)
+				require.Zero(t, d.startServers(0, originalDirectories))
+				time.Sleep(10 * time.Second)
+				require.Nil(t, d.getStatus().Proposal)
+				require.Contains(t, strings.Join(d.getStatus().Blockers, "\n"), "have returned to earlier directories")
+				require.ErrorContains(t, d.declareGone(true, d.names...), "have returned to earlier directories")
+				d.stopServers(false)
+				if !areLaterLost {
+					require.Zero(t, d.startServers(len(d.names), mountPoints))
+					d.waitUntilHealthy()
+					d.requireRows()
+					return
+				}
+				for _, disk := range d.Disks {
+					require.NoError(t, disk.RemoveFile("/journal/identity.json"))
+				}
+				require.Zero(t, d.startServers(0, originalDirectories))
+				d.requireProposal(true, d.names...)
+				require.NoError(t, d.declareGone(true, d.names...))
+				d.waitUntilHealthy()
+			})
+		})
+	}
 }

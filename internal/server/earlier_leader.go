@@ -13,7 +13,7 @@ import (
 // server accepts such a disk only while too few servers are in doubt to hold every copy of a file.
 func (s *Server) acceptOwnDisks(ctx context.Context) {
 	record := s.directory.GetServer(s.serverID)
-	if !record.IsProvisional() {
+	if !record.IsProvisional() || record.FindUnmountedDirectory() != "" {
 		return
 	}
 	uncertain := slices.DeleteFunc(slices.Clone(s.directory.ListServers()), func(server *pb.Server) bool {

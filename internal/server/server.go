@@ -1,14 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/time/rate"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -77,6 +80,8 @@ type Config struct {
 	GetCPUTime, GetRunDelay func() time.Duration
 	// GenerateLoad, unless nil, keeps coreCount processors busy for duration.
 	GenerateLoad func(coreCount float64, duration time.Duration)
+	// ListMounts, unless nil, returns the mounts of the process, by which a missing mount differs from a replaced disk.
+	ListMounts func() ([]*procfs.MountInfo, error)
 	// OnJoining, unless nil, receives the server before Start waits for the
 	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.
 	OnJoining func(*Server)
@@ -200,9 +205,12 @@ func (s *Server) followCatalog(ctx context.Context) {
 // CheckHealth returns nil when the server holds a lease and can write.
 func (s *Server) CheckHealth() error {
 	current := s.current.Load()
+	unmountedPath := cmp.Or(s.GetCatalog().GetServer(s.serverID), current.record).FindUnmountedDirectory()
 	switch health := current.log.GetHealth(); {
 	case current.lease.HasLapsed():
 		return errLeaseLapsed
+	case unmountedPath != "":
+		return fmt.Errorf("the disk of %s is not mounted", unmountedPath)
 	case !s.clusterTime.HasTime():
 		return errors.New("no coordinator has sent cluster time yet")
 	case !health.IsWritable:

@@ -183,6 +183,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	record.ProcessId, record.Version = s.processID, cmp.Or(record.Version, clusterversion.GetOwnVersion())
 	record.DiskId, record.DataDiskId = disks.journal.ID, disks.data.ID
 	record.DiskCreationRevision = max(disks.journal.CreationRevision, disks.data.CreationRevision)
+	record.JournalMount, record.DataMount = s.findMount(s.config.getJournalDirectory()), s.findMount(s.config.DataDirectory)
 	record, err = s.registerIncarnation(ctx, record)
 	if err != nil {
 		return nil, err

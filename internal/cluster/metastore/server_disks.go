@@ -9,7 +9,10 @@ import (
 // compareDisks sets the fields of registered that depend on the disks of previous. A server
 // is provisional until it returns to its accepted disks, unless an operator has accepted their loss.
 func compareDisks(registered, previous *pb.Server) {
-	accepted := &pb.DiskSet{JournalDiskId: previous.DiskId, DataDiskId: previous.DataDiskId, Incarnation: previous.Incarnation}
+	accepted := &pb.DiskSet{
+		JournalDiskId: previous.DiskId, DataDiskId: previous.DataDiskId, Incarnation: previous.Incarnation,
+		JournalMount: previous.JournalMount, DataMount: previous.DataMount,
+	}
 	if previous.DiskId == registered.DiskId && hasDisks(registered, accepted) {
 		registered.DiskIncarnation = previous.DiskIncarnation
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
@@ -86,6 +87,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newServerBudget(), BypassPageCache: f.bypassPageCache,
 		JournalDirectory: f.journalDirectory,
+		ListMounts:       procfs.GetMounts,
 		GetCPUTime:       processors.GetCPUTime,
 		GenerateLoad:     processors.GenerateLoad,
 		GetRunDelay:      processors.GetRunDelay,

@@ -438,7 +438,7 @@ func (x Incarnation_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incarnation_State.Descriptor instead.
 func (Incarnation_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Family is a column family and its retention limits.
@@ -1093,8 +1093,11 @@ type Server struct {
 	// The disk of its separate journal directory is full. Unlike a failed disk, it still counts for its rack,
 	// and unlike DISK_STATE_FULL, it moves no file away. A new process clears it.
 	HasFullJournal bool `protobuf:"varint,44,opt,name=has_full_journal,json=hasFullJournal,proto3" json:"has_full_journal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Where the process that registered last found its directories. Absent means unknown.
+	JournalMount  *DirectoryMount `protobuf:"bytes,45,opt,name=journal_mount,json=journalMount,proto3" json:"journal_mount,omitempty"`
+	DataMount     *DirectoryMount `protobuf:"bytes,46,opt,name=data_mount,json=dataMount,proto3" json:"data_mount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -1316,19 +1319,99 @@ func (x *Server) GetHasFullJournal() bool {
 	return false
 }
 
+func (x *Server) GetJournalMount() *DirectoryMount {
+	if x != nil {
+		return x.JournalMount
+	}
+	return nil
+}
+
+func (x *Server) GetDataMount() *DirectoryMount {
+	if x != nil {
+		return x.DataMount
+	}
+	return nil
+}
+
+// DirectoryMount locates a directory among the file systems of its machine.
+type DirectoryMount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absolute, without resolving symbolic links.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// That of the innermost mount that contains the directory.
+	MountPoint string `protobuf:"bytes,2,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// The directory's path from the root of its file system, which a bind mount does not change.
+	FileSystemPath string `protobuf:"bytes,3,opt,name=file_system_path,json=fileSystemPath,proto3" json:"file_system_path,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DirectoryMount) Reset() {
+	*x = DirectoryMount{}
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryMount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryMount) ProtoMessage() {}
+
+func (x *DirectoryMount) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryMount.ProtoReflect.Descriptor instead.
+func (*DirectoryMount) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DirectoryMount) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *DirectoryMount) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
+}
+
+func (x *DirectoryMount) GetFileSystemPath() string {
+	if x != nil {
+		return x.FileSystemPath
+	}
+	return ""
+}
+
 // DiskSet names the disks that a server had at an incarnation. A zero id means unknown.
 type DiskSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JournalDiskId uint64                 `protobuf:"fixed64,1,opt,name=journal_disk_id,json=journalDiskId,proto3" json:"journal_disk_id,omitempty"`
 	DataDiskId    uint64                 `protobuf:"fixed64,2,opt,name=data_disk_id,json=dataDiskId,proto3" json:"data_disk_id,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	JournalMount  *DirectoryMount        `protobuf:"bytes,4,opt,name=journal_mount,json=journalMount,proto3" json:"journal_mount,omitempty"`
+	DataMount     *DirectoryMount        `protobuf:"bytes,5,opt,name=data_mount,json=dataMount,proto3" json:"data_mount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskSet) Reset() {
 	*x = DiskSet{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1423,7 @@ func (x *DiskSet) String() string {
 func (*DiskSet) ProtoMessage() {}
 
 func (x *DiskSet) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1436,7 @@ func (x *DiskSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSet.ProtoReflect.Descriptor instead.
 func (*DiskSet) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskSet) GetJournalDiskId() uint64 {
@@ -1377,6 +1460,20 @@ func (x *DiskSet) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *DiskSet) GetJournalMount() *DirectoryMount {
+	if x != nil {
+		return x.JournalMount
+	}
+	return nil
+}
+
+func (x *DiskSet) GetDataMount() *DirectoryMount {
+	if x != nil {
+		return x.DataMount
+	}
+	return nil
+}
+
 // NodeVersion is a node's release and the cluster versions that it supports.
 type NodeVersion struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1389,7 +1486,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1498,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1511,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -1453,7 +1550,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1562,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1575,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Incarnation) GetId() uint64 {
@@ -1539,7 +1636,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1648,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1661,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetRegionId() uint64 {
@@ -1651,7 +1748,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1760,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1773,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Activation) GetEntries() []*Activation_Entry {
@@ -1708,7 +1805,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1817,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1830,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Settings) GetCompactionPaused() bool {
@@ -1775,7 +1872,7 @@ type ClientUsage struct {
 
 func (x *ClientUsage) Reset() {
 	*x = ClientUsage{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1884,7 @@ func (x *ClientUsage) String() string {
 func (*ClientUsage) ProtoMessage() {}
 
 func (x *ClientUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1897,7 @@ func (x *ClientUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientUsage.ProtoReflect.Descriptor instead.
 func (*ClientUsage) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClientUsage) GetName() string {
@@ -1843,7 +1940,7 @@ type CatalogDelta struct {
 
 func (x *CatalogDelta) Reset() {
 	*x = CatalogDelta{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1952,7 @@ func (x *CatalogDelta) String() string {
 func (*CatalogDelta) ProtoMessage() {}
 
 func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[15]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1965,7 @@ func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDelta.ProtoReflect.Descriptor instead.
 func (*CatalogDelta) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CatalogDelta) GetSinceVersion() int64 {
@@ -1953,7 +2050,7 @@ type CatalogDeltaPart struct {
 
 func (x *CatalogDeltaPart) Reset() {
 	*x = CatalogDeltaPart{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2062,7 @@ func (x *CatalogDeltaPart) String() string {
 func (*CatalogDeltaPart) ProtoMessage() {}
 
 func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[16]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2075,7 @@ func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDeltaPart.ProtoReflect.Descriptor instead.
 func (*CatalogDeltaPart) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CatalogDeltaPart) GetTransferId() uint64 {
@@ -2018,7 +2115,7 @@ type StoredFile struct {
 
 func (x *StoredFile) Reset() {
 	*x = StoredFile{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2127,7 @@ func (x *StoredFile) String() string {
 func (*StoredFile) ProtoMessage() {}
 
 func (x *StoredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[17]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2140,7 @@ func (x *StoredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFile.ProtoReflect.Descriptor instead.
 func (*StoredFile) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredFile) GetIncarnation() uint64 {
@@ -2092,7 +2189,7 @@ type LogSource struct {
 
 func (x *LogSource) Reset() {
 	*x = LogSource{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[18]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2201,7 @@ func (x *LogSource) String() string {
 func (*LogSource) ProtoMessage() {}
 
 func (x *LogSource) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[18]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2214,7 @@ func (x *LogSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSource.ProtoReflect.Descriptor instead.
 func (*LogSource) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogSource) GetIncarnation() uint64 {
@@ -2147,7 +2244,7 @@ type Activation_Entry struct {
 
 func (x *Activation_Entry) Reset() {
 	*x = Activation_Entry{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[22]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2256,7 @@ func (x *Activation_Entry) String() string {
 func (*Activation_Entry) ProtoMessage() {}
 
 func (x *Activation_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[22]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2269,7 @@ func (x *Activation_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation_Entry.ProtoReflect.Descriptor instead.
 func (*Activation_Entry) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Activation_Entry) GetRegionId() uint64 {
@@ -2274,7 +2371,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fwriter_token\x18\x02 \x01(\x06R\vwriterToken\x12+\n" +
 	"\x12may_have_lost_data\x18\x03 \x01(\bR\x0fmayHaveLostData\x12!\n" +
-	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\xdd\b\n" +
+	"\fsource_clock\x18\x04 \x01(\x03R\vsourceClock\"\xdb\t\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2308,16 +2405,27 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"dataDiskId\x124\n" +
 	"\x16disk_creation_revision\x18* \x01(\x03R\x14diskCreationRevision\x127\n" +
 	"\fformer_disks\x18+ \x01(\v2\x14.regiondb.v1.DiskSetR\vformerDisks\x12(\n" +
-	"\x10has_full_journal\x18, \x01(\bR\x0ehasFullJournal\"A\n" +
+	"\x10has_full_journal\x18, \x01(\bR\x0ehasFullJournal\x12@\n" +
+	"\rjournal_mount\x18- \x01(\v2\x1b.regiondb.v1.DirectoryMountR\fjournalMount\x12:\n" +
+	"\n" +
+	"data_mount\x18. \x01(\v2\x1b.regiondb.v1.DirectoryMountR\tdataMount\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REMOVING\x10\x02J\x04\b\b\x10\t\"u\n" +
+	"\x0eSTATE_REMOVING\x10\x02J\x04\b\b\x10\t\"o\n" +
+	"\x0eDirectoryMount\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1f\n" +
+	"\vmount_point\x18\x02 \x01(\tR\n" +
+	"mountPoint\x12(\n" +
+	"\x10file_system_path\x18\x03 \x01(\tR\x0efileSystemPath\"\xf3\x01\n" +
 	"\aDiskSet\x12&\n" +
 	"\x0fjournal_disk_id\x18\x01 \x01(\x06R\rjournalDiskId\x12 \n" +
 	"\fdata_disk_id\x18\x02 \x01(\x06R\n" +
 	"dataDiskId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x87\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12@\n" +
+	"\rjournal_mount\x18\x04 \x01(\v2\x1b.regiondb.v1.DirectoryMountR\fjournalMount\x12:\n" +
+	"\n" +
+	"data_mount\x18\x05 \x01(\v2\x1b.regiondb.v1.DirectoryMountR\tdataMount\"\x87\x01\n" +
 	"\vNodeVersion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12.\n" +
 	"\x13min_cluster_version\x18\x02 \x01(\rR\x11minClusterVersion\x12.\n" +
@@ -2438,7 +2546,7 @@ func file_regiondb_v1_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(Aggregator)(0),          // 0: regiondb.v1.Aggregator
 	(Right)(0),               // 1: regiondb.v1.Right
@@ -2456,56 +2564,61 @@ var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(*AttributeChange)(nil),  // 13: regiondb.v1.AttributeChange
 	(*Follower)(nil),         // 14: regiondb.v1.Follower
 	(*Server)(nil),           // 15: regiondb.v1.Server
-	(*DiskSet)(nil),          // 16: regiondb.v1.DiskSet
-	(*NodeVersion)(nil),      // 17: regiondb.v1.NodeVersion
-	(*Incarnation)(nil),      // 18: regiondb.v1.Incarnation
-	(*Route)(nil),            // 19: regiondb.v1.Route
-	(*Activation)(nil),       // 20: regiondb.v1.Activation
-	(*Settings)(nil),         // 21: regiondb.v1.Settings
-	(*ClientUsage)(nil),      // 22: regiondb.v1.ClientUsage
-	(*CatalogDelta)(nil),     // 23: regiondb.v1.CatalogDelta
-	(*CatalogDeltaPart)(nil), // 24: regiondb.v1.CatalogDeltaPart
-	(*StoredFile)(nil),       // 25: regiondb.v1.StoredFile
-	(*LogSource)(nil),        // 26: regiondb.v1.LogSource
-	nil,                      // 27: regiondb.v1.Table.GrantsEntry
-	nil,                      // 28: regiondb.v1.Table.AttributesEntry
-	nil,                      // 29: regiondb.v1.AttributeChange.SetAttributesEntry
-	(*Activation_Entry)(nil), // 30: regiondb.v1.Activation.Entry
-	nil,                      // 31: regiondb.v1.Settings.ClientLimitsEntry
+	(*DirectoryMount)(nil),   // 16: regiondb.v1.DirectoryMount
+	(*DiskSet)(nil),          // 17: regiondb.v1.DiskSet
+	(*NodeVersion)(nil),      // 18: regiondb.v1.NodeVersion
+	(*Incarnation)(nil),      // 19: regiondb.v1.Incarnation
+	(*Route)(nil),            // 20: regiondb.v1.Route
+	(*Activation)(nil),       // 21: regiondb.v1.Activation
+	(*Settings)(nil),         // 22: regiondb.v1.Settings
+	(*ClientUsage)(nil),      // 23: regiondb.v1.ClientUsage
+	(*CatalogDelta)(nil),     // 24: regiondb.v1.CatalogDelta
+	(*CatalogDeltaPart)(nil), // 25: regiondb.v1.CatalogDeltaPart
+	(*StoredFile)(nil),       // 26: regiondb.v1.StoredFile
+	(*LogSource)(nil),        // 27: regiondb.v1.LogSource
+	nil,                      // 28: regiondb.v1.Table.GrantsEntry
+	nil,                      // 29: regiondb.v1.Table.AttributesEntry
+	nil,                      // 30: regiondb.v1.AttributeChange.SetAttributesEntry
+	(*Activation_Entry)(nil), // 31: regiondb.v1.Activation.Entry
+	nil,                      // 32: regiondb.v1.Settings.ClientLimitsEntry
 }
 var file_regiondb_v1_metadata_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Family.aggregator:type_name -> regiondb.v1.Aggregator
 	8,  // 1: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
 	9,  // 2: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
 	5,  // 3: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
-	27, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
-	28, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
+	28, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
+	29, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
 	14, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
 	13, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
 	12, // 8: regiondb.v1.Table.last_grant_change:type_name -> regiondb.v1.GrantChange
 	11, // 9: regiondb.v1.Table.unfinished_imports:type_name -> regiondb.v1.UnfinishedImport
-	29, // 10: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
+	30, // 10: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
 	6,  // 11: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
-	17, // 12: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
+	18, // 12: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
 	3,  // 13: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
 	2,  // 14: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
-	16, // 15: regiondb.v1.Server.former_disks:type_name -> regiondb.v1.DiskSet
-	7,  // 16: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
-	2,  // 17: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
-	4,  // 18: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
-	30, // 19: regiondb.v1.Activation.entries:type_name -> regiondb.v1.Activation.Entry
-	31, // 20: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
-	19, // 21: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
-	10, // 22: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
-	15, // 23: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
-	21, // 24: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
-	24, // 25: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
-	1,  // 26: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 15: regiondb.v1.Server.former_disks:type_name -> regiondb.v1.DiskSet
+	16, // 16: regiondb.v1.Server.journal_mount:type_name -> regiondb.v1.DirectoryMount
+	16, // 17: regiondb.v1.Server.data_mount:type_name -> regiondb.v1.DirectoryMount
+	16, // 18: regiondb.v1.DiskSet.journal_mount:type_name -> regiondb.v1.DirectoryMount
+	16, // 19: regiondb.v1.DiskSet.data_mount:type_name -> regiondb.v1.DirectoryMount
+	7,  // 20: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
+	2,  // 21: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
+	4,  // 22: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
+	31, // 23: regiondb.v1.Activation.entries:type_name -> regiondb.v1.Activation.Entry
+	32, // 24: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
+	20, // 25: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
+	10, // 26: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
+	15, // 27: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
+	22, // 28: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
+	25, // 29: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
+	1,  // 30: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metadata_proto_init() }
@@ -2519,7 +2632,7 @@ func file_regiondb_v1_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metadata_proto_rawDesc), len(file_regiondb_v1_metadata_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

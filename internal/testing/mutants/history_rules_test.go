@@ -9,6 +9,16 @@ var historyMutants = []mutant{
 		"server", "WithoutRegionsRefusesNoGrantedRight",
 	},
 	{
+		"a directory without its mount is not accepted",
+		"coordinator/provisional_disks.go", `return server.FindUnmountedDirectory() != "" })`, "return false })",
+		"coordinator", "OnlyAMissingMount",
+	},
+	{
+		"no loss of hidden directories is accepted",
+		"coordinator/data_loss.go", `cause != "" && proposal`, "false && proposal",
+		"coordinator", "ReturnToEarlierDirectories",
+	},
+	{
 		"a consumer checks each new epoch of its source",
 		"frontend/consumer/history.go", "return !isAccepted", "return !isAccepted && false",
 		"frontend/replicate", "RestartOfTheSourceAwaitsItsHistory",

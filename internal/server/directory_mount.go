@@ -1,0 +1,37 @@
+package server
+
+import (
+	"cmp"
+	"path/filepath"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// mountPathDecoder undoes the escapes of /proc/self/mountinfo.
+var mountPathDecoder = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+// findMount returns nil if the mount of directory is unknown, as without Linux's /proc.
+func (s *Server) findMount(directory string) (found *pb.DirectoryMount) {
+	if s.config.ListMounts == nil {
+		return nil
+	}
+	mounts, err := s.config.ListMounts()
+	if err != nil {
+		s.logger.Debug("a start without a mount will not be noticed", "error", err)
+	}
+	path, _ := filepath.Abs(directory) // claimDirectories has failed without a working directory.
+	resolvedPath, _ := filepath.EvalSymlinks(path)
+	for _, mount := range mounts { // A later one hides an earlier one with the same mount point.
+		mountPoint := mountPathDecoder.Replace(mount.MountPoint)
+		relativePath, err := filepath.Rel(mountPoint, cmp.Or(resolvedPath, path))
+		if err == nil && filepath.IsLocal(relativePath) && len(mountPoint) >= len(found.GetMountPoint()) {
+			found = &pb.DirectoryMount{Path: path, MountPoint: mountPoint, FileSystemPath: filepath.Join(mountPathDecoder.Replace(mount.Root), relativePath)}
+		}
+	}
+	if !utf8.ValidString(found.GetPath() + found.GetMountPoint() + found.GetFileSystemPath()) {
+		return nil // A record with such a string could not be stored.
+	}
+	return found
+}
