@@ -1,5 +1,6 @@
 package regiondb.peer;
 
+import com.google.cloud.bigtable.hbase.BigtableOptionsFactory;
 import com.google.cloud.bigtable.hbase2_x.BigtableConnection;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -13,7 +14,10 @@ import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.security.User;
 
-/** Google's adapter, with the constructor that HBase 2.6 looks for and scans that report errors. */
+/**
+ * Google's adapter, with the constructor that HBase 2.6 looks for, scans that report errors, and
+ * snapshots that are kept.
+ */
 public final class AdapterConnection extends BigtableConnection {
   private static final int NO_CACHING = -1;
 
@@ -21,7 +25,16 @@ public final class AdapterConnection extends BigtableConnection {
   public AdapterConnection(
       Configuration settings, ExecutorService pool, User user, Map<String, byte[]> attributes)
       throws IOException {
-    super(settings, pool, user);
+    super(addSnapshotTtl(settings), pool, user);
+  }
+
+  /** HBase keeps a snapshot, and the adapter's default is one day. Its maximum is 68 years. */
+  private static Configuration addSnapshotTtl(Configuration settings) {
+    Configuration completed = new Configuration(settings);
+    completed.setIfUnset(
+        BigtableOptionsFactory.BIGTABLE_SNAPSHOT_DEFAULT_TTL_SECS_KEY,
+        Integer.toString(Integer.MAX_VALUE));
+    return completed;
   }
 
   /** Ignores Scan.setCaching, with which the adapter takes a failed page for the table's end. */

@@ -21,12 +21,14 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.mapreduce.TableMapReduceUtil;
 import org.apache.hadoop.hbase.mapreduce.TableOutputFormat;
@@ -223,6 +225,16 @@ public final class CatchUp {
     }
   }
 
+  /** Refuses a source whose writes bypass the logs by default. */
+  static void checkDurability(TableDescriptor source) {
+    if (source.getDurability() == Durability.SKIP_WAL) {
+      throw new IllegalArgumentException(
+          ("SOURCE=%s has DURABILITY=SKIP_WAL, so the logs lack its writes; alter that, drop the"
+                  + " target table and repeat the copy")
+              .formatted(source.getTableName()));
+    }
+  }
+
   static boolean isTargetEmpty(Configuration settings, TableName name) throws IOException {
     Scan scan = new Scan().setFilter(new FirstKeyOnlyFilter()).setOneRowLimit();
     try (Connection connection = openTargetConnection(settings);
@@ -324,6 +336,10 @@ public final class CatchUp {
     settings.setLong(SINCE_PROPERTY, since.toEpochMilli());
     openTargetConnection(settings).close();
     prepareSource(settings, getTableName(settings, SOURCE_PROPERTY));
+    try (Connection connection = ConnectionFactory.createConnection(settings);
+        Admin admin = connection.getAdmin()) {
+      checkDurability(admin.getDescriptor(getTableName(settings, SOURCE_PROPERTY)));
+    }
     checkEnableTime(settings, since.plus(OVERLAP));
     InitialCopy.checkFamilies(settings, arguments[0], arguments[1]);
     // The paths contain commas.

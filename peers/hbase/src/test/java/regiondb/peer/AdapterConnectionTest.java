@@ -1,5 +1,6 @@
 package regiondb.peer;
 
+import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 
 import java.io.IOException;
@@ -21,12 +22,7 @@ public final class AdapterConnectionTest {
   public void scanWithCachingReportsItsFailure() throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       new Thread(() -> closeConnections(listener)).start();
-      Configuration settings = new Configuration(false);
-      settings.set("google.bigtable.project.id", "any");
-      settings.set("google.bigtable.instance.id", "any");
-      settings.set(
-          "google.bigtable.emulator.endpoint.host", "127.0.0.1:" + listener.getLocalPort());
-      settings.set("google.bigtable.enable.client.side.metrics", "false");
+      Configuration settings = buildSettings(listener);
       TableName name = TableName.valueOf("readings");
       try (Connection connection = new AdapterConnection(settings, null, null, Map.of())) {
         for (Table table :
@@ -37,6 +33,31 @@ public final class AdapterConnectionTest {
         }
       }
     }
+  }
+
+  @Test
+  public void snapshotIsKeptUnlessItsTtlIsSet() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Configuration settings = buildSettings(listener);
+      assertEquals(Integer.MAX_VALUE, getSnapshotTtlSeconds(settings));
+      settings.setInt("google.bigtable.snapshot.default.ttl.secs", 86_400);
+      assertEquals(86_400, getSnapshotTtlSeconds(settings));
+    }
+  }
+
+  private static int getSnapshotTtlSeconds(Configuration settings) throws IOException {
+    try (AdapterConnection connection = new AdapterConnection(settings, null, null, Map.of())) {
+      return connection.getBigtableSettings().getTtlSecondsForBackup();
+    }
+  }
+
+  private static Configuration buildSettings(ServerSocket listener) {
+    Configuration settings = new Configuration(false);
+    settings.set("google.bigtable.project.id", "any");
+    settings.set("google.bigtable.instance.id", "any");
+    settings.set("google.bigtable.emulator.endpoint.host", "127.0.0.1:" + listener.getLocalPort());
+    settings.set("google.bigtable.enable.client.side.metrics", "false");
+    return settings;
   }
 
   private static void closeConnections(ServerSocket listener) {

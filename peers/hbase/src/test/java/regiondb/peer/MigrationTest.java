@@ -19,6 +19,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -72,6 +73,15 @@ public final class MigrationTest {
             buildTable(FAMILY, 3, 1, 99))) {
       assertThrows(IllegalArgumentException.class, () -> InitialCopy.checkFamilies(source, target));
     }
+  }
+
+  @Test
+  public void refusesSourceThatSkipsTheLog() {
+    TableDescriptor source = buildTable(FAMILY, 1, 0, 100);
+    CatchUp.checkDurability(source);
+    TableDescriptor unlogged =
+        TableDescriptorBuilder.newBuilder(source).setDurability(Durability.SKIP_WAL).build();
+    assertThrows(IllegalArgumentException.class, () -> CatchUp.checkDurability(unlogged));
   }
 
   private static TableDescriptor buildTable(
