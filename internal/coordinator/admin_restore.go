@@ -59,6 +59,7 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 		resolved, err = a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {
 			return a.restoreTable(ctx, request, resolved, func(definition *pb.Table) {
 				definition.Grants, definition.FormerIds, definition.Schema.ChangeRetentionMicroseconds = restore.Grants, nil, 0
+				definition.UnprotectedCopyEndTime = 0
 				delete(definition.Attributes, row.ProtectionAttribute)
 				definition.Follower, definition.IsTemporary, definition.FreezesExpiry = restore.Follower, restore.IsTemporary, restore.IsTemporary && restore.FreezesExpiry
 			})

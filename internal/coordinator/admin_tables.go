@@ -84,7 +84,7 @@ func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter 
 			if table.Schema.Version != appliedVersion {
 				return fmt.Errorf("table %q has another schema change in progress", table.Name)
 			}
-			if err := a.recordAttributeChange(table, alter.SetAttributes); err != nil {
+			if err := cmp.Or(a.recordPromotion(table, alter), a.recordAttributeChange(table, alter.SetAttributes)); err != nil {
 				return err
 			}
 			return cmp.Or(applyAlteration(table, alter), checkSchemaFamilies(table, alter))

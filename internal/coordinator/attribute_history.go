@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // The limits of pb.Table.AttributeChanges. A change without its values takes at most 23 bytes.
@@ -34,6 +35,20 @@ func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string]
 	added.UnixMicroseconds = now.ClusterMicroseconds
 	table.AttributeChanges = append(table.AttributeChanges, added)
 	return nil
+}
+
+// recordPromotion sets pb.Table.UnprotectedCopyEndTime if alter promotes table.
+func (a *admin) recordPromotion(table *pb.Table, alter *pb.AlterTable) error {
+	if table.Follower == nil || alter.NewWriterToken == nil || *alter.NewWriterToken != 0 || !keepsChanges(table) {
+		return nil
+	}
+	if len(table.Attributes[row.ProtectionAttribute]) > 0 {
+		table.UnprotectedCopyEndTime = table.FindAttributeTime(row.ProtectionAttribute)
+		return nil
+	}
+	now, err := readClusterTime(a.timeKeeper)
+	table.UnprotectedCopyEndTime = now.ClusterMicroseconds
+	return err
 }
 
 // trimAttributeChanges drops the oldest values, and then the oldest changes but the last, until the

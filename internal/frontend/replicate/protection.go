@@ -11,7 +11,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -75,7 +74,10 @@ func (w *copyWriter) checkProtection(ctx context.Context, round *client.ChangeBa
 // checkSourceCopy refuses for a protected copy the changes that its source may have received as an
 // unprotected copy. That source's feed has a restore of every row as writes of single rows.
 func (w *copyWriter) checkSourceCopy(ctx context.Context, changes []client.Change) error {
-	if !w.isSourceCopy {
+	hasChangeUpTo := func(endTime int64) bool {
+		return slices.ContainsFunc(changes, func(next client.Change) bool { return next.Time <= endTime })
+	}
+	if !w.isSourceCopy && !hasChangeUpTo(w.unprotectedCopyEndTime) {
 		return nil
 	}
 	if own, err := w.table.DescribeLastKnown(ctx); len(own.Attributes[row.ProtectionAttribute]) == 0 {
@@ -85,27 +87,18 @@ func (w *copyWriter) checkSourceCopy(ctx context.Context, changes []client.Chang
 	if err == nil {
 		err = w.checkSourceIdentity(ctx, source.GetId())
 	}
-	if err != nil || source.GetFollower() == nil {
+	switch protectionTime := source.FindAttributeTime(row.ProtectionAttribute); {
+	case err != nil:
 		return err
-	} else if len(source.Attributes[row.ProtectionAttribute]) == 0 {
+	case source.Follower == nil && hasChangeUpTo(source.UnprotectedCopyEndTime):
+		return w.newRefusal(fmt.Sprintf("the source was an unprotected copy until %s, and may have passed on a restore of every row", consumer.FormatTime(source.UnprotectedCopyEndTime)))
+	case source.Follower == nil:
+	case len(source.Attributes[row.ProtectionAttribute]) == 0:
 		return w.newRefusal("the source is itself a copy, and without a protection of its own it passes on a restore of every row")
-	}
-	protectionTime := findProtectionTime(source.AttributeChanges)
-	if slices.ContainsFunc(changes, func(next client.Change) bool { return next.Time <= protectionTime }) {
+	case hasChangeUpTo(protectionTime):
 		return w.newRefusal(fmt.Sprintf("the source is itself a copy, and before its protection of %s it may have passed on a restore of every row", consumer.FormatTime(protectionTime)))
 	}
 	return nil
-}
-
-// findProtectionTime returns the time of the last entry of history that may have set the deletion protection, or zero.
-func findProtectionTime(history []*pb.AttributeChange) int64 {
-	for index, entry := range slices.Backward(history) {
-		followsGap := index == 0 && entry.Sequence > 1
-		if _, isSet := entry.SetAttributes[row.ProtectionAttribute]; isSet || followsGap || len(entry.SetAttributes) == 0 {
-			return entry.UnixMicroseconds
-		}
-	}
-	return 0
 }
 
 func (w *copyWriter) newRefusal(cause string) error {

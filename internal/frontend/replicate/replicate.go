@@ -40,10 +40,11 @@ type Options struct {
 // replicator is the state of one Run.
 type replicator struct {
 	Options
-	source, destination *client.Client
-	tableName           string
-	isSourceCopy        bool
-	history             *consumer.HistoryGuard
+	source, destination    *client.Client
+	tableName              string
+	isSourceCopy           bool
+	unprotectedCopyEndTime int64
+	history                *consumer.HistoryGuard
 	// ownTokens are the writer token that the process found first, and those that it has drawn.
 	ownTokens map[uint64]bool
 	// copyStartTime is the destination's cluster time when the process first found no copy, or zero.
@@ -66,6 +67,7 @@ func Run(ctx context.Context, source, destination *client.Client, tableName stri
 		return err
 	}
 	r := &replicator{Options: options, source: source, destination: destination, tableName: tableName, isSourceCopy: sourceInfo.IsFollower, history: history, ownTokens: map[uint64]bool{}}
+	r.unprotectedCopyEndTime = extension.GetStoredTable(sourceInfo).GetUnprotectedCopyEndTime()
 	err = r.Monitor.RetryTransient(ctx, func() error {
 		writer, err := r.acquireCopy(ctx)
 		if err != nil {
@@ -128,7 +130,7 @@ func (r *replicator) acquireCopy(ctx context.Context) (*copyWriter, error) {
 	writer := &copyWriter{
 		source: extension.WithRaisedUntil(r.source.Table(r.tableName)), table: extension.WithWriterToken(table, newToken),
 		tableName: r.tableName, sourceCluster: r.source, store: store, logger: r.Monitor.Logger, sourceClock: sourceClock{writerToken: newToken}, isSourceCopy: r.isSourceCopy,
-		history: r.history,
+		unprotectedCopyEndTime: r.unprotectedCopyEndTime, history: r.history,
 	}
 	writer.progress, err = writer.store.loadProgress(ctx)
 	writer.progress.CreatorStartTime = r.copyStartTime

@@ -28,6 +28,8 @@ type copyWriter struct {
 	sourceClock                    sourceClock
 	// isSourceCopy is set if the source was itself a copy when the process began.
 	isSourceCopy bool
+	// unprotectedCopyEndTime is the field of the source's pb.Table at that time.
+	unprotectedCopyEndTime int64
 	// progress may be ahead of the stored one: the end of a round is stored with the start of the next.
 	progress  progress
 	lookahead deletionLookahead

@@ -1,5 +1,7 @@
 package pb
 
+import "slices"
+
 // GetLastAttributeChange returns nil if the table has no recorded change of its attributes.
 func (t *Table) GetLastAttributeChange() *AttributeChange {
 	if count := len(t.GetAttributeChanges()); count > 0 {
@@ -30,4 +32,15 @@ func (t *Table) ReplayAttributeChanges(later *Table, instant int64) (incomplete 
 		}
 	}
 	return nil
+}
+
+// FindAttributeTime returns the time of the last recorded change that may have set the attribute with name, or zero.
+func (t *Table) FindAttributeTime(name string) int64 {
+	for index, change := range slices.Backward(t.GetAttributeChanges()) {
+		followsGap := index == 0 && change.Sequence > 1
+		if _, isSet := change.SetAttributes[name]; isSet || followsGap || len(change.SetAttributes) == 0 {
+			return change.UnixMicroseconds
+		}
+	}
+	return 0
 }

@@ -633,6 +633,8 @@ type Table struct {
 	LastGrantChange *GrantChange `protobuf:"bytes,21,opt,name=last_grant_change,json=lastGrantChange,proto3" json:"last_grant_change,omitempty"`
 	// Cluster time before which a write may have been sent to an earlier table with this name. Releases up to 0.6.0 set none.
 	PredecessorEndTime int64 `protobuf:"varint,44,opt,name=predecessor_end_time,json=predecessorEndTime,proto3" json:"predecessor_end_time,omitempty"`
+	// Cluster time up to which a promoted table may have been a copy without a deletion protection. Releases up to 0.6.0 set none.
+	UnprotectedCopyEndTime int64 `protobuf:"varint,45,opt,name=unprotected_copy_end_time,json=unprotectedCopyEndTime,proto3" json:"unprotected_copy_end_time,omitempty"`
 	// The last 256 bulk imports that have begun and not finished, oldest first. Releases up to 0.6.0 add none.
 	UnfinishedImports []*UnfinishedImport `protobuf:"bytes,60,rep,name=unfinished_imports,json=unfinishedImports,proto3" json:"unfinished_imports,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -770,6 +772,13 @@ func (x *Table) GetLastGrantChange() *GrantChange {
 func (x *Table) GetPredecessorEndTime() int64 {
 	if x != nil {
 		return x.PredecessorEndTime
+	}
+	return 0
+}
+
+func (x *Table) GetUnprotectedCopyEndTime() int64 {
+	if x != nil {
+		return x.UnprotectedCopyEndTime
 	}
 	return 0
 }
@@ -2318,7 +2327,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
 	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
 	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\x12B\n" +
-	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\"\xf4\a\n" +
+	"\x1derasure_deadline_microseconds\x18\x05 \x01(\x03R\x1berasureDeadlineMicroseconds\"\xaf\b\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -2338,7 +2347,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"former_ids\x18\r \x03(\x04R\tformerIds\x12I\n" +
 	"\x11attribute_changes\x18\x14 \x03(\v2\x1c.regiondb.v1.AttributeChangeR\x10attributeChanges\x12D\n" +
 	"\x11last_grant_change\x18\x15 \x01(\v2\x18.regiondb.v1.GrantChangeR\x0flastGrantChange\x120\n" +
-	"\x14predecessor_end_time\x18, \x01(\x03R\x12predecessorEndTime\x12L\n" +
+	"\x14predecessor_end_time\x18, \x01(\x03R\x12predecessorEndTime\x129\n" +
+	"\x19unprotected_copy_end_time\x18- \x01(\x03R\x16unprotectedCopyEndTime\x12L\n" +
 	"\x12unfinished_imports\x18< \x03(\v2\x1d.regiondb.v1.UnfinishedImportR\x11unfinishedImports\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
