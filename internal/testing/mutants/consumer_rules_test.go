@@ -66,7 +66,7 @@ var consumerMutants = []mutant{
 	},
 	{
 		"a protected copy refuses an unprotected copy as its source",
-		"frontend/replicate/protection.go", "if !w.isSourceCopy {", "if true {",
+		"frontend/replicate/protection.go", "if !w.isSourceCopy && ", "if ",
 		"frontend/replicate", "OfAnUnprotectedCopyIsRefused",
 	},
 	{
