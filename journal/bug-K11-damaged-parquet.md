@@ -1,6 +1,6 @@
 # K11: a damaged Parquet file imports other values
 
-Status: limit. No fix exists for damage that yields a valid file of other data; [the manual](../docs/bulk-data.md#parquet) says so.
+Status: unfixable for damage that yields a valid file of other data; [the manual](../docs/bulk-data.md#parquet) says so.
 
 **Found by** a model reviewer of the journal, as a suspicion.
 
@@ -21,8 +21,8 @@ Of all single-bit flips in a file with 12 rows and 5 columns, these imported oth
 
 The last two change a timestamp that has no converted type. `ARROW:schema` is not compared, because writers may convert its types.
 
-**Proof for the rest.** With default options, pyarrow's files for `1000, 1002, 1004, ...` and `1000, 1003, 1004, ...` differ in exactly one bit. Each is thus the other one damaged, and a reader that refuses one refuses an intact file.
+**Proof for the rest.** With default options, pyarrow's files for `1000, 1002, 1004, ...` and `1000, 1003, 1004, ...` differ in exactly one bit. Each is thus the other one damaged, and a reader that refuses one refuses an intact file. Refusing every file without page checksums would refuse the default output of all three writers above, and CSV and JSON have no checksum either.
 
-**Test.** Those of `parquet_damage_test.go`, and `TestWideDeltasAfterDictionaryPages`. `TestFlippedBitInParquetPageIsRefusedOnlyWithChecksum` flips the bit of the proof, and one in a page with a checksum.
+**Test.** Those of `parquet_damage_test.go`, and `TestWideDeltasAfterDictionaryPages`. `TestFlippedBitInParquetPageIsRefusedOnlyWithChecksum` flips the bit of the proof, and one in a page with a checksum. `TestFlippedBitInParquetPageWithoutChecksumIsRefused` is expected to fail.
 
 **Cost.** Up to four comparisons and a hash per value, and 64 MiB for Bloom filters. A file with wrong statistics needs `--ignore-parquet-mismatch`. The known wrong ones of Polars, DuckDB and Arrow are skipped. Of 6,199 files from several versions of those and fastparquet, one is refused, in which DuckDB 1.3.2 wrote seconds as microseconds.

@@ -1,6 +1,6 @@
 # L88: declare-gone without the flag drops a damaged last entry
 
-Status: fixed. What remains needs the loss of all three copies, which is beyond the [assumptions](../docs/guarantees.md#assumptions).
+Status: unfixable if all three copies are lost, which is beyond the [assumptions](../docs/guarantees.md#assumptions). The rest is fixed.
 
 **Found by** an independent model tester, core, as the remainder of [L69](bug-L69-declaration-truncates-damaged-log.md).
 
@@ -28,3 +28,11 @@ Status: fixed. What remains needs the loss of all three copies, which is beyond 
 - **What remains:** Two original disks that have both dropped the last write or are older copies, beside a third that is gone.
 
 **Tests.** `TestSoleOriginalDiskNeedsAnAcceptedLoss`, `TestSoleOriginalDiskAfterAFullStopNeedsAnAcceptedLoss`, `TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss`, `TestTruncatedJournalsNeedAnAcceptedLoss`, `TestJournalWithoutEndMarksIsUnverified`, and their mutants. The simulation's last check, a power loss with two empty disks, now accepts the loss and requires the same rows.
+
+## No fix exists for the rest
+
+**Symptom.** Two servers return on older copies of their disks, and the third is declared gone without `--accept-data-loss`. The writes since those copies are missing: 30 of 30 rows in the test.
+
+**Proof.** No disk has these writes, so no rule can keep them; it could only warn. By the proof above, the two disks and the metastore equal those of a run without the writes, in which the declaration must succeed. A mark of the log's length elsewhere would have to be stored before each acknowledgment, which is a fourth copy with the same limit. A periodic mark misses its last period, and so cannot replace the sentence that the declaration already prints: nothing is lost unless all other disks were replaced by older copies. Asking for the flag in both runs would only make operators pass it always, also where it drops data.
+
+**Test.** `TestPlainDeclarationBesideTwoOlderDisksLosesNoWrite` is expected to fail.

@@ -30,7 +30,9 @@ func TestJournalReadmeAndListNameTheSameOpenBugs(t *testing.T) {
 	require.NoError(t, err)
 	openIDs := findBugIDs(t, `\A# (\w+):(?s:.*)\nStatus: open`, entryPaths...)
 	require.NotEmpty(t, openIDs)
-	require.Equal(t, openIDs, findBugIDs(t, `(?m)^([A-Z]\d+) `, "open-bugs.txt"), "open-bugs.txt")
+	unfixableIDs := findBugIDs(t, `\A# (\w+):(?s:.*)\nStatus: unfixable`, entryPaths...)
+	require.Equal(t, slices.Sorted(slices.Values(slices.Concat(openIDs, unfixableIDs))), findBugIDs(t, `(?m)^([A-Z]\d+) `, "open-bugs.txt"), "open-bugs.txt")
+	require.Equal(t, unfixableIDs, findBugIDs(t, `(?m)^([A-Z]\d+) .* unfixable$`, "open-bugs.txt"), "the marks of open-bugs.txt")
 	require.Equal(t, openIDs, findBugIDs(t, `(?m)^\| .* \| \[([A-Z]\d+)\]\(\S+\) \|$`, readmePath), "the table of known issues")
 	require.Equal(t, findBugIDs(t, `\A# (\w+):(?s:.*)\nStatus: not reproduced`, entryPaths...),
 		findBugIDs(t, `(?m)^- .* \(\[([A-Z]\d+)\]\(\S+\)\)\.$`, readmePath), "the list of suspected bugs")
