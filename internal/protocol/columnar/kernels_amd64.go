@@ -25,3 +25,8 @@ func findExtremesKernel(values []int64) (lowest, highest int64, isExact bool)
 
 //go:noescape
 func sumKernel(values []int64) (sum, union int64)
+
+// decimalKernel is Format.putDecimalCells. It takes any number of elements from minDecimalKernelCount on.
+//
+//go:noescape
+func decimalKernel(output []shortCell, stride int, numbers []int64, plan *decimalPlan) (isShort bool)

@@ -194,3 +194,153 @@ group:
 	VMOVQ X1, union+32(FP)
 	VZEROUPPER
 	RET
+
+// REPEAT defines a vector of four equal elements.
+#define REPEAT(name, value) \
+	DATA name+0(SB)/8, value; DATA name+8(SB)/8, value; DATA name+16(SB)/8, value; DATA name+24(SB)/8, value; \
+	GLOBL name(SB), RODATA|NOPTR, $32
+
+REPEAT(maxShortDecimal<>, $99999999)
+REPEAT(tenThousand<>, $10000)
+REPEAT(hundred<>, $0x0000006400000064)
+REPEAT(ten<>, $0x000a000a000a000a)
+
+// These are 2⁴⁵ / 10,000, 2¹⁹ / 100 and 2¹⁶ / 10, rounded up.
+REPEAT(inverseTenThousand<>, $3518437209)
+REPEAT(inverseHundred<>, $0x0000147b0000147b)
+REPEAT(inverseTen<>, $0x199a199a199a199a)
+
+REPEAT(zeroDigits<>, $0x3030303030303030)
+REPEAT(minusSign<>, $0x2d)
+REPEAT(decimalPoint<>, $0x2e)
+REPEAT(maxIntegerBits<>, $56)
+
+// reversedBytes is the shuffle that reverses the bytes of each element.
+DATA reversedBytes<>+0(SB)/8, $0x0001020304050607
+DATA reversedBytes<>+8(SB)/8, $0x08090a0b0c0d0e0f
+DATA reversedBytes<>+16(SB)/8, $0x0001020304050607
+DATA reversedBytes<>+24(SB)/8, $0x08090a0b0c0d0e0f
+GLOBL reversedBytes<>(SB), RODATA|NOPTR, $32
+
+// COUNT_LOW_BITS replaces each element of y, whose bytes are 0 or 255, by the number of its trailing ones.
+#define COUNT_LOW_BITS(y) VPSUBQ Y14, y, Y5; VPANDN y, Y5, y; VPAND Y12, y, y; VPSADBW Y13, y, y
+
+// func decimalKernel(output []shortCell, stride int, numbers []int64, plan *decimalPlan) (isShort bool)
+TEXT ·decimalKernel(SB), NOSPLIT, $0-65
+	MOVQ         output_base+0(FP), DI
+	MOVQ         stride+24(FP), DX
+	SHLQ         $4, DX
+	MOVQ         numbers_base+32(FP), SI
+	MOVQ         numbers_len+40(FP), CX
+	MOVQ         plan+56(FP), BX
+	VPBROADCASTQ 24(BX), Y7               // integerBits
+	VPBROADCASTQ 0(BX), Y8                // optionalLeading
+	VPBROADCASTQ 8(BX), Y9                // optionalTrailing
+	MOVQ         $8, AX
+	BROADCAST(AX, X11, Y11)
+	VPBROADCASTB X11, Y12
+	VPXOR        Y13, Y13, Y13
+	VPCMPEQQ     Y14, Y14, Y14
+	VPXOR        Y10, Y10, Y10            // Its sign bits mark values that are too long.
+
+numbers:
+	// Y0 is the magnitude, and Y1 the mask of negative numbers.
+	VMOVDQU  (SI), Y0
+	VPCMPGTQ Y0, Y13, Y1
+	VPXOR    Y1, Y0, Y0
+	VPSUBQ   Y1, Y0, Y0
+	VMOVDQU  maxShortDecimal<>(SB), Y2
+	VPSUBQ   Y0, Y2, Y2
+	VPOR     Y0, Y10, Y10
+	VPOR     Y2, Y10, Y10
+
+	// Y0 is the result of spreadDigits.
+	VPMULUDQ inverseTenThousand<>(SB), Y0, Y2
+	VPSRLQ   $45, Y2, Y2
+	VPMULUDQ tenThousand<>(SB), Y2, Y3
+	VPSUBQ   Y3, Y0, Y0
+	VPSLLQ   $32, Y0, Y0
+	VPOR     Y2, Y0, Y0
+	VPMULHUW inverseHundred<>(SB), Y0, Y2
+	VPSRLW   $3, Y2, Y2
+	VPMULLW  hundred<>(SB), Y2, Y3
+	VPSUBW   Y3, Y0, Y0
+	VPSLLD   $16, Y0, Y0
+	VPOR     Y2, Y0, Y0
+	VPMULHUW inverseTen<>(SB), Y0, Y2
+	VPMULLW  ten<>(SB), Y2, Y3
+	VPSUBW   Y3, Y0, Y0
+	VPSLLW   $8, Y0, Y0
+	VPOR     Y2, Y0, Y0
+
+	// Y2 and Y3 are the bits of the omitted leading and trailing zeros.
+	VPCMPEQB Y13, Y0, Y2
+	VPSHUFB  reversedBytes<>(SB), Y2, Y3
+	VPAND    Y8, Y2, Y2
+	VPAND    Y9, Y3, Y3
+	COUNT_LOW_BITS(Y2)
+	COUNT_LOW_BITS(Y3)
+
+	// Y4 is the text before the point, and Y2 its bits.
+	VPOR         zeroDigits<>(SB), Y0, Y0
+	VPBROADCASTQ 16(BX), Y4               // integerMask
+	VPAND        Y4, Y0, Y4
+	VPSRLVQ      Y2, Y4, Y4
+	VPSUBQ       Y2, Y7, Y2
+	VPAND        Y11, Y1, Y5
+	VPADDQ       Y5, Y2, Y2
+	VPSLLVQ      Y5, Y4, Y4
+	VPAND        minusSign<>(SB), Y1, Y1
+	VPOR         Y1, Y4, Y4
+
+	// Y0 is the rest of the text, and Y3 its bits.
+	VPSRLVQ      Y7, Y0, Y0
+	VPSLLQ       $8, Y0, Y0
+	VPOR         decimalPoint<>(SB), Y0, Y0
+	VPBROADCASTQ 32(BX), Y5                 // fractionBits
+	VPSUBQ       Y3, Y5, Y3
+	VPMINUD      Y11, Y3, Y5
+	VPADDQ       Y5, Y3, Y3
+
+	// Y4 and Y6 are the two words of each cell. Its header is half of the text's bits.
+	VPADDQ  Y2, Y3, Y3
+	VPSRLQ  $1, Y3, Y3
+	VPSLLQ  $8, Y4, Y4
+	VPOR    Y3, Y4, Y4
+	VMOVDQU maxIntegerBits<>(SB), Y5
+	VPSUBQ  Y2, Y5, Y5
+	VPOR    Y5, Y10, Y10
+	VPSRLVQ Y5, Y0, Y6
+	VPADDQ  Y11, Y2, Y2
+	VPSLLVQ Y2, Y0, Y0
+	VPOR    Y0, Y4, Y4
+
+	VPUNPCKLQDQ  Y6, Y4, Y0
+	VPUNPCKHQDQ  Y6, Y4, Y1
+	VMOVDQU      X0, (DI)
+	VMOVDQU      X1, (DI)(DX*1)
+	LEAQ         (DI)(DX*2), DI
+	VEXTRACTI128 $1, Y0, (DI)
+	VEXTRACTI128 $1, Y1, (DI)(DX*1)
+	LEAQ         (DI)(DX*2), DI
+	ADDQ         $32, SI
+	SUBQ         $4, CX
+	CMPQ         CX, $4
+	JGE          numbers
+	TESTQ        CX, CX
+	JZ           done
+
+	// The last four numbers overlap the previous ones.
+	SUBQ  $4, CX
+	LEAQ  (SI)(CX*8), SI
+	IMULQ DX, CX
+	ADDQ  CX, DI
+	MOVQ  $4, CX
+	JMP   numbers
+
+done:
+	VMOVMSKPD Y10, AX
+	TESTL     AX, AX
+	SETEQ     isShort+64(FP)
+	VZEROUPPER
+	RET
