@@ -178,11 +178,12 @@ func (a *asyncCall) finishRequest(reply []byte, err error) {
 
 func (a *asyncCall) deliverRow(operationName string, page []byte, err error) {
 	var result Row
-	if err == nil {
+	switch {
+	case err != nil:
+	case a.table.reusesRows:
 		result, err = a.buffer.decodeFirstRow(page, nil)
-	}
-	if !a.table.reusesRows {
-		result = result.Clone()
+	default:
+		result, err = copyFirstRow(page)
 	}
 	a.onRow(result, a.table.wrapError(operationName, a.target.Key, err))
 }

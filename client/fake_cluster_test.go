@@ -100,7 +100,7 @@ func (c *fakeCluster) startServer(serverID uint64) {
 			return c.handleRequest(serverID, method, payload)
 		})
 	}
-	for batchMethod, method := range map[rpc.Method]rpc.Method{rpc.MethodMultiGet: rpc.MethodGet, rpc.MethodMutateBatch: rpc.MethodMutate} {
+	for batchMethod, method := range map[rpc.Method]rpc.Method{rpc.MethodMultiGet: rpc.MethodGet, rpc.MethodMultiScan: rpc.MethodScan, rpc.MethodMutateBatch: rpc.MethodMutate} {
 		server.HandleAsync(batchMethod, func(_ context.Context, payload []byte) (reply []byte, err error) {
 			c.mutex.Lock()
 			c.requests[batchMethod]++

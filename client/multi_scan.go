@@ -32,18 +32,25 @@ type RangeRow struct {
 // range, so Reverse with a Limit of 1 yields the last row of each. Ranges may overlap
 // and be in any order. An error is the last element.
 func (t *Table) MultiScan(ctx context.Context, ranges []Range, options ScanOptions) iter.Seq2[RangeRow, error] {
+	// Callers must be able to inline this method and its result; see newEscapeDetector.
 	return func(yield func(RangeRow, error) bool) {
-		scan := multiScan{table: t, ranges: ranges, options: options}
-		if err := scan.prepareEntries(); err != nil {
-			yield(RangeRow{}, err)
+		escape := newEscapeDetector(func(probe Row, err error) bool { return yield(RangeRow{Row: probe}, err) })()
+		t.scanRanges(ctx, ranges, options, escape, yield)
+	}
+}
+
+func (t *Table) scanRanges(ctx context.Context, ranges []Range, options ScanOptions, escape rowEscape, yield func(RangeRow, error) bool) {
+	scan := multiScan{table: t, ranges: ranges, options: options, consumer: t.newRowConsumer(escape)}
+	defer scan.consumer.releaseCopier()
+	if err := scan.prepareEntries(); err != nil {
+		yield(RangeRow{}, err)
+		return
+	}
+	index := 0
+	yieldRow := func(stored Row, err error) bool { return yield(RangeRow{stored, index, scan.bufferedBytes}, err) }
+	for ; index < len(ranges); index++ {
+		if !ranges[index].IsEmpty() && !scan.yieldRange(ctx, index, yieldRow) {
 			return
-		}
-		index := 0
-		yieldRow := func(stored Row, err error) bool { return yield(RangeRow{stored, index, scan.bufferedBytes}, err) }
-		for ; index < len(ranges); index++ {
-			if !ranges[index].IsEmpty() && !scan.yieldRange(ctx, index, yieldRow) {
-				return
-			}
 		}
 	}
 }
@@ -59,6 +66,7 @@ type multiScan struct {
 	entries       []batchEntry
 	bufferedBytes int
 	identity      tableIdentity
+	consumer      rowConsumer
 }
 
 func (s *multiScan) newCursor(keys Range) scanCursor {
@@ -111,5 +119,5 @@ func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, e
 		first = cursor.fetchPage(ctx) // The pages of later ranges have reached maxMultiScanBytes.
 	}
 	s.identity = cursor.identity
-	return cursor.yieldPages(ctx, &first, yield)
+	return cursor.yieldPages(ctx, &first, s.consumer, yield)
 }

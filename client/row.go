@@ -52,7 +52,7 @@ func (r Row) GetValue(family, qualifier string) []byte {
 }
 
 // Clone returns a copy that shares no memory with the row.
-func (r Row) Clone() Row { return new(rowCopier).copyRow(r, 1) }
+func (r Row) Clone() Row { return cloneRow(r) }
 
 // Buffer is reusable memory for [Table.GetInto]. The zero Buffer is ready for
 // use. It is not safe for concurrent use.

@@ -2,16 +2,17 @@ package client
 
 import (
 	"bytes"
-	"unsafe"
-)
+	"cmp"
+	"sync"
 
-// maxCopyBlockBytes bounds the memory that copies of rows share, and that one kept row thus retains.
-const maxCopyBlockBytes = 16 << 10
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
 
 // WithRowReuse returns a handle whose Scan, MultiScan and Start methods allocate nothing per
 // row. A row or result is then valid only in the iteration or callback that receives it, and
-// [Row.Clone] keeps it. Use it where no row is kept and the client's CPU limits the rate.
-// It is not the default, because a kept row would change without an error; journal/row-ownership.md
+// [Row.Clone] keeps it. Use it where no row is kept, the client's CPU limits the rate, and rows
+// go to a callback, an interface or a function value, so that the compiler cannot prove that.
+// It is not the default, because a kept row would change without an error; journal/long-scans.md
 // has the gain.
 func (t *Table) WithRowReuse() *Table {
 	copied := *t
@@ -19,15 +20,65 @@ func (t *Table) WithRowReuse() *Table {
 	return &copied
 }
 
-// rowCopier copies small rows into shared blocks. data and cells are the unused rests of the
-// current block. They are replaced together, so no block references another.
-type rowCopier struct {
-	data  []byte
-	cells []Cell
+// rowEscape says which parts of a row can outlive its iteration, and thus need memory of their own.
+type rowEscape uint8
+
+const (
+	rowEscapesWhole rowEscape = iota
+	// rowEscapesBytes excludes the array of Row.Cells.
+	rowEscapesBytes
+	rowEscapesNothing
+)
+
+// rowConsumer is how one Scan or MultiScan builds the rows for its caller.
+type rowConsumer struct {
+	// copier is nil if the rows alias their page. Only those have an admitRow.
+	copier   *row.Copier
+	admitRow rowAdmission
 }
 
-// copyRow returns a copy of source. A new block has room for at most maxRowCount rows of its size.
-func (c *rowCopier) copyRow(source Row, maxRowCount int) Row {
+var rowCopiers = sync.Pool{New: func() any { return new(row.Copier) }}
+
+// newRowConsumer returns a consumer whose releaseCopier must be called.
+func (t *Table) newRowConsumer(escape rowEscape) rowConsumer {
+	if t.reusesRows || escape == rowEscapesNothing {
+		return rowConsumer{admitRow: t.admitRow}
+	}
+	return rowConsumer{copier: acquireCopier(escape)}
+}
+
+func acquireCopier(escape rowEscape) *row.Copier {
+	copier := rowCopiers.Get().(*row.Copier)
+	copier.ReusesCells = escape == rowEscapesBytes
+	return copier
+}
+
+func (c rowConsumer) releaseCopier() {
+	if c.copier != nil {
+		c.copier.Reset()
+		rowCopiers.Put(c.copier)
+	}
+}
+
+// copyFirstRow is Buffer.decodeFirstRow into memory of the row's own.
+func copyFirstRow(page []byte) (Row, error) {
+	if len(page) == 0 {
+		return Row{}, nil
+	}
+	consumer := rowConsumer{copier: acquireCopier(rowEscapesWhole)}
+	defer consumer.releaseCopier()
+	var reader row.PageReader
+	reader.Reset(page)
+	copies, err := consumer.copier.CopyRows(&reader, 1)
+	if copies.GetRowCount() == 0 {
+		return Row{}, cmp.Or(err, reader.Err())
+	}
+	key, cells := copies.GetRow(0)
+	return Row{Key: key, Cells: castSlice[Cell](cells)}, nil
+}
+
+// cloneRow copies source with two allocations.
+func cloneRow(source Row) Row {
 	dataBytes := len(source.Key)
 	for index := range source.Cells {
 		cell := &source.Cells[index]
@@ -35,12 +86,7 @@ func (c *rowCopier) copyRow(source Row, maxRowCount int) Row {
 			dataBytes += len(cell.Family) + len(cell.Qualifier)
 		}
 	}
-	if c.data == nil || dataBytes > len(c.data) || len(source.Cells) > len(c.cells) {
-		rowBytes := max(1, dataBytes+len(source.Cells)*int(unsafe.Sizeof(Cell{})))
-		rowCount := max(1, min(maxRowCount, maxCopyBlockBytes/rowBytes))
-		c.data, c.cells = make([]byte, rowCount*dataBytes), make([]Cell, rowCount*len(source.Cells))
-	}
-	data := c.data
+	data := make([]byte, dataBytes)
 	copyBytes := func(field []byte) (copied []byte) {
 		if field != nil {
 			copied, data = data[:len(field):len(field)], data[len(field):]
@@ -49,8 +95,8 @@ func (c *rowCopier) copyRow(source Row, maxRowCount int) Row {
 		return copied
 	}
 	copied := Row{Key: copyBytes(source.Key)}
-	if cellCount := len(source.Cells); cellCount > 0 {
-		copied.Cells, c.cells = c.cells[:cellCount:cellCount], c.cells[cellCount:]
+	if len(source.Cells) > 0 {
+		copied.Cells = make([]Cell, len(source.Cells))
 	}
 	for index := range source.Cells {
 		from, to := &source.Cells[index], &copied.Cells[index]
@@ -61,7 +107,6 @@ func (c *rowCopier) copyRow(source Row, maxRowCount int) Row {
 		}
 		to.Timestamp, to.Value = from.Timestamp, copyBytes(from.Value)
 	}
-	c.data = data
 	return copied
 }
 

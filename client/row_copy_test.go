@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bytes"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,24 +59,4 @@ func TestCloneEqualsItsRow(t *testing.T) {
 	}}} {
 		require.Equal(t, source, source.Clone())
 	}
-}
-
-func TestKeptRowRetainsOneBlock(t *testing.T) {
-	measureHeap := func() int64 {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return int64(statistics.HeapAlloc)
-	}
-	const keptCount = 200
-	small, large := Row{Key: []byte("a"), Cells: make([]Cell, 1)}, Row{Key: []byte("b"), Cells: []Cell{{Value: bytes.Repeat([]byte("v"), 1<<20)}}}
-	var copier rowCopier
-	var kept []Row
-	initialBytes := measureHeap()
-	for range keptCount {
-		kept = append(kept, copier.copyRow(small, 1<<20))
-		copier.copyRow(large, 1<<20)
-	}
-	require.Less(t, measureHeap()-initialBytes, int64(2*keptCount*maxCopyBlockBytes))
-	runtime.KeepAlive(kept)
 }

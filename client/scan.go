@@ -68,49 +68,52 @@ func (o *ScanOptions) validateLimit() error {
 // 16 small regions ahead of the caller. An error is the last element.
 //
 // The rows belong to the caller, unless t is from [Table.WithRowReuse]. Adjacent small rows share
-// up to 16 KiB, which a kept row retains and its [Row.Clone] does not.
+// up to 16 KiB, which a kept row retains and its [Row.Clone] does not. A range statement over the
+// call allocates nothing per row if the compiler can prove that its body keeps no part of one.
 func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		if err := options.validateLimit(); err != nil {
-			yield(Row{}, t.wrapError("scan from", keys.Start, err))
-			return
-		}
-		if keys.IsEmpty() {
-			return
-		}
-		if !options.KeyTimes.IsUnbounded() {
-			if err := t.scanKeyTimes(ctx, keys, options, yield); err != nil {
-				yield(Row{}, t.wrapError("scan from", keys.Start, err))
-			}
-			return
-		}
-		pageBytes := firstPageBytes
-		if options.Limit > 0 {
-			pageBytes = largestPageBytes
-		}
-		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
-		ctx := ctx
-		if options.Limit == 0 || options.Limit >= minBulkScanRows {
-			ctx = beginBulkRead(ctx)
-		}
-		first := cursor.fetchPage(ctx)
-		cursor.yieldPages(ctx, &first, yield)
+	// Callers must be able to inline this method and its result; see newEscapeDetector.
+	return func(yield func(Row, error) bool) { t.scanRows(ctx, keys, options, newEscapeDetector(yield)(), yield) }
+}
+
+func (t *Table) scanRows(ctx context.Context, keys Range, options ScanOptions, escape rowEscape, yield func(Row, error) bool) {
+	if err := options.validateLimit(); err != nil {
+		yield(Row{}, t.wrapError("scan from", keys.Start, err))
+		return
 	}
+	if keys.IsEmpty() {
+		return
+	}
+	if !options.KeyTimes.IsUnbounded() {
+		if err := t.scanKeyTimes(ctx, keys, options, escape, yield); err != nil {
+			yield(Row{}, t.wrapError("scan from", keys.Start, err))
+		}
+		return
+	}
+	pageBytes := firstPageBytes
+	if options.Limit > 0 {
+		pageBytes = largestPageBytes
+	}
+	cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
+	if options.Limit == 0 || options.Limit >= minBulkScanRows {
+		ctx = beginBulkRead(ctx)
+	}
+	first, consumer := cursor.fetchPage(ctx), t.newRowConsumer(escape)
+	defer consumer.releaseCopier()
+	cursor.yieldPages(ctx, &first, consumer, yield)
 }
 
 // yieldPages yields first and the rest of the cursor's keys. It reports whether it
 // reached their end or the limit.
-func (c *scanCursor) yieldPages(ctx context.Context, first *scanPage, yield func(Row, error) bool) bool {
+func (c *scanCursor) yieldPages(ctx context.Context, first *scanPage, consumer rowConsumer, yield func(Row, error) bool) bool {
 	if first.isLast {
-		return first.yieldRows(c.table, yield)
+		return first.yieldRows(consumer, yield)
 	}
-	return yieldWithPrefetch(ctx, *c, *first, yield)
+	return yieldWithPrefetch(ctx, *c, *first, consumer, yield)
 }
 
 // yieldWithPrefetch yields first and the pages that follow it. One goroutine
 // owns the cursor, so each page starts exactly where its predecessor ended.
-func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, yield func(Row, error) bool) bool {
-	table := cursor.table
+func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, consumer rowConsumer, yield func(Row, error) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	pages := make(chan scanPage)
 	go func() {
@@ -128,7 +131,7 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 			pageBuffers.Put(page.buffer)
 		}
 	}()
-	for page := first; page.yieldRows(table, yield); page = <-pages {
+	for page := first; page.yieldRows(consumer, yield); page = <-pages {
 		if page.isLast {
 			return true
 		}
@@ -152,32 +155,20 @@ type scanPage struct {
 }
 
 // yieldRows consumes the page and reports whether the scan may continue.
-func (p *scanPage) yieldRows(table *Table, yield func(Row, error) bool) bool {
+func (p *scanPage) yieldRows(consumer rowConsumer, yield func(Row, error) bool) bool {
 	defer pageBuffers.Put(p.buffer)
 	var reader row.PageReader
-	var copier rowCopier
-	buffer, admitRow, err := p.buffer, table.admitRow, p.err
-	remainingCount := min(p.maxRowCount, p.trailer.RowCount)
-	buffer.unpacker.Reset()
-	for reader.ResetWithSeries(p.rows, &buffer.series); err == nil && p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
-		if admitRow != nil {
-			buffer.cells, err = admitRow.reserveCells(&reader.Row, buffer.cells)
-			if err != nil {
-				break
-			}
-		}
-		buffer.cells, err = buffer.unpacker.UnpackCells(&reader.Row, buffer.cells)
-		if err != nil {
-			break
-		}
-		next := Row{Key: reader.Row.Key, Cells: castSlice[Cell](buffer.cells)}
-		if !table.reusesRows {
-			next = copier.copyRow(next, remainingCount)
-			remainingCount--
-		}
-		if !yield(next, nil) {
-			return false
-		}
+	reader.ResetWithSeries(p.rows, &p.buffer.series)
+	mayContinue, err := true, p.err
+	switch {
+	case err != nil:
+	case consumer.copier == nil:
+		mayContinue, err = p.yieldReusedRows(&reader, consumer.admitRow, yield)
+	default:
+		mayContinue, err = p.yieldCopiedRows(&reader, consumer.copier, yield)
+	}
+	if !mayContinue {
+		return false
 	}
 	if err == nil && p.trailer.RowCount == 0 && !p.isLast && p.onEmptyPage != nil {
 		err = p.onEmptyPage(bytes.Clone(p.trailer.ResumeKey))
@@ -187,6 +178,39 @@ func (p *scanPage) yieldRows(table *Table, yield func(Row, error) bool) bool {
 		yield(Row{}, err)
 	}
 	return err == nil
+}
+
+func (p *scanPage) yieldReusedRows(reader *row.PageReader, admitRow rowAdmission, yield func(Row, error) bool) (mayContinue bool, err error) {
+	for buffer := p.buffer; p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
+		if admitRow != nil {
+			if buffer.cells, err = admitRow.reserveCells(&reader.Row, buffer.cells); err != nil {
+				break
+			}
+		}
+		if buffer.cells, err = buffer.unpacker.UnpackCells(&reader.Row, buffer.cells); err != nil {
+			break
+		}
+		if !yield(Row{Key: reader.Row.Key, Cells: castSlice[Cell](buffer.cells)}, nil) {
+			return false, nil
+		}
+	}
+	return true, err
+}
+
+func (p *scanPage) yieldCopiedRows(reader *row.PageReader, copier *row.Copier, yield func(Row, error) bool) (mayContinue bool, err error) {
+	for rowCount := 0; rowCount < p.maxRowCount; {
+		copies, err := copier.CopyRows(reader, max(1, min(p.maxRowCount, p.trailer.RowCount)-rowCount))
+		if copies.GetRowCount() == 0 {
+			return true, err
+		}
+		for index := range copies.GetRowCount() {
+			if key, cells := copies.GetRow(index); !yield(Row{Key: key, Cells: castSlice[Cell](cells)}, nil) {
+				return false, nil
+			}
+		}
+		rowCount += copies.GetRowCount()
+	}
+	return true, nil
 }
 
 // tableIdentity distinguishes a table from earlier and later ones with its name.

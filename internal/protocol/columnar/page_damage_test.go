@@ -64,7 +64,6 @@ func TestDamagedSeriesGiveRowsOrAnError(t *testing.T) {
 				damaged[index] = []byte{0, 1, 0xff, damaged[index] + 1, damaged[index] - 1, damaged[index] ^ 1<<random.IntN(8)}[random.IntN(6)]
 			}
 			var reader row.PageReader
-			unpacker.Reset()
 			reader.ResetWithSeries(damaged, &decoder)
 			for rowCount := 0; reader.Next(); rowCount++ {
 				if rowCount > MaxRowCount*len(damaged) {

@@ -201,6 +201,26 @@ func (r *PageReader) Next() bool {
 	return true
 }
 
+// peekRecords returns the input from the next record on, or nothing at the end of the page. The
+// records have Row.Layout, up to the first layoutSwitchTag.
+func (r *PageReader) peekRecords() []byte {
+	for decoder := &r.decoder; len(r.records) == 0 && !decoder.IsEmpty(); r.readLayoutSwitch() {
+		if decoder.input[decoder.offset] != layoutSwitchTag {
+			return decoder.input[decoder.offset:]
+		}
+	}
+	return r.records
+}
+
+// skipRecords consumes byteCount bytes of the result of peekRecords.
+func (r *PageReader) skipRecords(byteCount int) {
+	if len(r.records) > 0 {
+		r.records = r.records[byteCount:]
+	} else {
+		r.decoder.offset += byteCount
+	}
+}
+
 func (r *PageReader) readSeries() {
 	var err error
 	if r.records, err = r.series.DecodeSeries(r.decoder.ReadBytes()); err != nil {

@@ -1,33 +1,45 @@
 package row
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
-// Unpacker is AppendCells for the consecutive rows of one page. It parses a
-// layout once for all the rows that share it. Reset it before another page.
+// longHeaderBit is set in the first byte of a cell header that has more.
+const longHeaderBit = 0x80
+
+// Unpacker is AppendCells for consecutive rows. It parses a layout once for all the rows that
+// share it. The zero Unpacker is ready for use.
 type Unpacker struct {
+	// layout is a copy, so a change to the names of one row makes the next row parse its own again.
 	layout  []byte
-	columns []Column
+	columns []Column // alias layout
 }
 
-// Reset forgets the layout, which aliases the page.
-func (u *Unpacker) Reset() { u.layout, u.columns = nil, u.columns[:0] }
+func (u *Unpacker) setLayout(layout []byte) error {
+	if string(layout) == string(u.layout) {
+		return nil
+	}
+	return u.parseLayout(layout)
+}
 
-// UnpackCells returns the cells of source in the memory of cells.
+func (u *Unpacker) parseLayout(layout []byte) error {
+	u.layout, u.columns = append(u.layout[:0], layout...), u.columns[:0]
+	var reader ColumnReader
+	for reader.Reset(u.layout); reader.Next(); {
+		if reader.Column.Family == nil {
+			reader.Column.Family = u.layout[:0:0]
+		}
+		u.columns = append(u.columns, reader.Column)
+	}
+	err := reader.layout.Finish("row layout")
+	if err != nil {
+		u.layout, u.columns = u.layout[:0], u.columns[:0]
+	}
+	return err
+}
+
+// UnpackCells returns the cells of source in the memory of cells. Their names are valid until the next call.
 func (u *Unpacker) UnpackCells(source *Row, cells []Cell) ([]Cell, error) {
-	if !bytes.Equal(source.Layout, u.layout) {
-		u.Reset()
-		var reader ColumnReader
-		for reader.Reset(source.Layout); reader.Next(); {
-			u.columns = append(u.columns, reader.Column)
-		}
-		if err := reader.layout.Finish("row layout"); err != nil {
-			u.Reset()
-			return nil, err
-		}
-		u.layout = source.Layout
+	if err := u.setLayout(source.Layout); err != nil {
+		return nil, err
 	}
 	cells = slices.Grow(cells[:0], len(u.columns))
 	if u.unpackShortCells(source, cells[:len(u.columns)]) {
@@ -50,7 +62,6 @@ func (u *Unpacker) UnpackCells(source *Row, cells []Cell) ([]Cell, error) {
 // unpackShortCells fills one cell per column. It reports false unless the row
 // has only one-byte headers without flags: short values of a single write.
 func (u *Unpacker) unpackShortCells(source *Row, cells []Cell) bool {
-	const longHeaderBit = 0x80
 	data, columns, timestamp, start := source.Data, u.columns[:len(cells)], source.MinTimestamp, 0
 	for index := range cells {
 		if start >= len(data) {

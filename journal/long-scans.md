@@ -1,0 +1,7 @@
+# Long scans in the Go client
+
+**Decision.** A scan copies a row only if the compiler cannot prove that the caller's loop keeps no part of it. Copies are made for a block of rows at once, straight from the page, without write barriers.
+
+## Problem
+
+Since [rows belong to the caller](row-ownership.md), a long scan took 3 to 5 times as long as in 0.5.0. A row of eight readings costs 780 bytes of new memory, 640 of them in `Cell` structures, and no decoder makes that free.
