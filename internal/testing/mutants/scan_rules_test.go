@@ -236,8 +236,18 @@ var scanMutants = []mutant{
 	},
 	{
 		"scan: series, only integers of 8 bytes are words",
-		"protocol/columnar/page_series.go", "cell.Format != wordFormat", "cell.Kind != KindInteger",
+		"protocol/columnar/series_records.go", "cell.Format != wordFormat", "cell.Kind != KindInteger",
 		"storage/merge", "SeriesMatchModel",
+	},
+	{
+		"scan: escape, a loop that can keep a row gets new cells",
+		"../client/row_escape.go", "return rowEscapesWhole", "return rowEscapesBytes",
+		"../client", "EveryWayToKeepARowIsDetected",
+	},
+	{
+		"scan: escape, a loop that can keep a value gets new bytes",
+		"../client/row_escape.go", "return rowEscapesBytes", "return rowEscapesNothing",
+		"../client", "EveryWayToKeepARowIsDetected",
 	},
 	{
 		"scan: series, it ends at a row with another code",
