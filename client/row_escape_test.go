@@ -17,7 +17,8 @@ var globalRows []Row
 var keepingLoops = map[string]func(ctx context.Context, table *Table, options ScanOptions) string{
 	"row in a local variable": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var first Row
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			if !first.Exists() {
 				first = current
 			}
@@ -26,7 +27,8 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	},
 	"key in a local variable": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var first []byte
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			if first == nil {
 				first = current.Key
 			}
@@ -36,14 +38,16 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	"value in a local array": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var values [2][]byte
 		index := 0
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			values[index], index = current.GetValue("f", "q"), 1
 		}
 		return string(values[0])
 	},
 	"address of a cell": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var first *Cell
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			if first == nil {
 				first = &current.Cells[0]
 			}
@@ -52,13 +56,15 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	},
 	"copies of cells": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var cells []Cell
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			cells = append(cells, current.Cells...)
 		}
 		return string(cells[0].Value)
 	},
 	"string that aliases a value": func(ctx context.Context, table *Table, options ScanOptions) (first string) {
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			if value := current.Cells[0].Value; first == "" {
 				first = unsafe.String(&value[0], len(value))
 			}
@@ -67,14 +73,16 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	},
 	"global variable": func(ctx context.Context, table *Table, options ScanOptions) string {
 		globalRows = nil
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			globalRows = append(globalRows, current)
 		}
 		return string(globalRows[0].Cells[0].Value)
 	},
 	"closure": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var getFirst func() string
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			if getFirst == nil {
 				getFirst = func() string { return string(current.Cells[0].Value) }
 			}
@@ -82,14 +90,16 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 		return getFirst()
 	},
 	"deferred call": func(ctx context.Context, table *Table, options ScanOptions) (first string) {
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			defer func(value []byte) { first = string(value) }(current.Cells[0].Value)
 		}
 		return ""
 	},
 	"channel": func(ctx context.Context, table *Table, options ScanOptions) string {
 		values := make(chan []byte, 1)
-		for current := range table.Scan(ctx, Range{}, options) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 			if len(values) == 0 {
 				values <- current.Cells[0].Value
 			}
@@ -98,7 +108,8 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	},
 	"result": func(ctx context.Context, table *Table, options ScanOptions) string {
 		first := func() Row {
-			for current := range table.Scan(ctx, Range{}, options) {
+			for current, err := range table.Scan(ctx, Range{}, options) {
+				panicOnError(err)
 				return current
 			}
 			return Row{}
@@ -112,23 +123,26 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 			scanSecondHalf(ctx, table, options)
 			first = string(value)
 		}()
-		for current := range table.Scan(ctx, Range{}, ScanOptions{Limit: 1}) {
+		for current, err := range table.Scan(ctx, Range{}, ScanOptions{Limit: 1}) {
+			panicOnError(err)
 			panic(current.Cells[0].Value)
 		}
 		return ""
 	},
 	"variable of the range statement": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var last Row
+		var err error
 		options.Limit = 1
-		for last = range table.Scan(ctx, Range{}, options) {
-			options.Limit = 0
+		for last, err = range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
 		}
 		scanSecondHalf(ctx, table, options)
 		return string(last.Cells[0].Value)
 	},
 	"inlined adapter": func(ctx context.Context, table *Table, options ScanOptions) string {
 		return string(slices.Collect(func(yield func([]byte) bool) {
-			for current := range table.Scan(ctx, Range{}, options) {
+			for current, err := range table.Scan(ctx, Range{}, options) {
+				panicOnError(err)
 				if !yield(current.Cells[0].Value) {
 					return
 				}
@@ -146,7 +160,8 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	},
 	"row of a MultiScan": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var first RangeRow
-		for current := range table.MultiScan(ctx, []Range{{}, {Start: secondHalfKey}}, options) {
+		for current, err := range table.MultiScan(ctx, []Range{{}, {Start: secondHalfKey}}, options) {
+			panicOnError(err)
 			if !first.Exists() {
 				first = current
 			}
@@ -156,7 +171,8 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	"value of a MultiScan": func(ctx context.Context, table *Table, options ScanOptions) string {
 		var last []byte
 		options.Reverse = true // Only the later pages of a range are pooled.
-		for current := range table.MultiScan(ctx, []Range{{}}, options) {
+		for current, err := range table.MultiScan(ctx, []Range{{}}, options) {
+			panicOnError(err)
 			last = current.Cells[0].Value
 		}
 		scanSecondHalf(ctx, table, options)
@@ -168,10 +184,16 @@ var escapeTestKeys = formatKeys(200, 1)
 
 var secondHalfKey = []byte(escapeTestKeys[len(escapeTestKeys)/2])
 
+func panicOnError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
 // scanSecondHalf overwrites the pooled pages.
 func scanSecondHalf(ctx context.Context, table *Table, options ScanOptions) {
-	for range table.Scan(ctx, Range{Start: secondHalfKey}, options) {
-		continue
+	for _, err := range table.Scan(ctx, Range{Start: secondHalfKey}, options) {
+		panicOnError(err)
 	}
 }
 
@@ -190,7 +212,8 @@ func TestChangingARowThatIsNotKeptChangesNoOther(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 		cluster.putRows(escapeTestKeys...)
 		var keys, values []string
-		for current := range table.Scan(t.Context(), Range{}, ScanOptions{PageRows: 7}) {
+		for current, err := range table.Scan(t.Context(), Range{}, ScanOptions{PageRows: 7}) {
+			panicOnError(err)
 			keys, values = append(keys, string(current.Key)), append(values, string(current.GetValue("f", "q")))
 			cell := &current.Cells[0]
 			for _, field := range [...][]byte{current.Key, cell.Family, cell.Qualifier, cell.Value} {
