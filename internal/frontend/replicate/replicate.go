@@ -54,12 +54,12 @@ type replicator struct {
 // Run creates the copy of tableName in destination unless it exists, and keeps it current until
 // ctx ends or no retry can help.
 func Run(ctx context.Context, source, destination *client.Client, tableName string, options Options) error {
-	history := consumer.NewHistoryGuard(source)
 	// A wrong address fails here, where a later outage is waited for.
 	sourceInfo, err := source.Table(tableName).Describe(ctx)
 	if err != nil {
 		return fmt.Errorf("source cluster: %w", err)
 	}
+	history := consumer.NewHistoryGuard(source) // Before the first reply, a starting server would pass for a wrong address.
 	if _, err := destination.ListTables(ctx); err != nil {
 		return fmt.Errorf("destination cluster: %w", err)
 	}

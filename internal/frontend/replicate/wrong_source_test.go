@@ -2,6 +2,8 @@ package replicate
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -108,4 +110,39 @@ func TestNewConnectionsWithinAnEpochNeedNoLeader(t *testing.T) {
 		require.Empty(f, result)
 		f.requireEqualTables()
 	})
+}
+
+func TestProcessesWaitWhileEveryServerOfTheSourceIsStarting(t *testing.T) {
+	for name, outage := range map[string]time.Duration{"before the process": 20 * time.Second, "during the process": 90 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+				var result <-chan error
+				if name == "during the process" {
+					result = f.startProcess()
+				}
+				names := slices.Sorted(maps.Keys(f.source.Servers))
+				f.source.KillCoordinator("coordinator-1")
+				for _, name := range names {
+					f.source.KillServer(name)
+					f.source.SpawnServer(name)
+				}
+				if time.Sleep(time.Second); result == nil {
+					f.source.client = f.source.OpenClient()
+					result = f.startProcess()
+				}
+				time.Sleep(outage)
+				f.source.StartCoordinator("coordinator-1")
+				for _, name := range names {
+					require.NoError(f, f.source.AwaitServer(name))
+				}
+				f.putRow(f.source.table, "1", "later")
+				time.Sleep(20 * time.Second)
+				if len(result) > 0 {
+					require.FailNow(f, "the process has ended", "%v", <-result)
+				}
+				f.requireEqualTables()
+			})
+		})
+	}
 }
