@@ -1,8 +1,11 @@
 # H2017: throttled servers are fenced each second and keep getting regions; gets wait over 30 s
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 - **Found by:** a model that tested 0.6.0.
-- **Symptom:** Several servers are throttled at saturation, after a crash. They are fenced and register again about once a second, and gets wait over 30 s.
-- **Cause,** in that model's words, with the line numbers of 0.6.0: only read. The supervisor surrenders after each stop of 200 ms (internal/cluster/lease, `stopTimeout`), so the server keeps leaving the live set, and regions whose files or logs it holds cannot open ("no replica is readable", "server is not live"). Only a fence for silence marks a process unproven (internal/coordinator/health_monitor.go:109), and recovery ignores that mark anyway (internal/coordinator/loads.go, `newPlanner`; planning/recovery.go, `selectRecoveryOwner`). So a flapping server keeps receiving regions.
-- **Test:** The script `limits/flapping-servers-stall-regions`, which is expected to fail. It depends on a race: it also passes at times on 0.6.0, and passed its one run on f6f0c3e4.
+- **Symptom:** Several servers were throttled at saturation, after a crash. They were fenced and registered again about once a second, one of them grew from 137 to over 500 regions, and gets waited for over 30 s.
+- **Cause:** A supervisor surrenders the lease of a process that is stopped for 200 ms. Only a fence for silence required a process to show its speed, and recoveries ignored that, so such servers kept receiving each other's regions.
+- **Fix:** A process must show its speed after either kind of fence. If it is fenced again before that, it receives a region only if no other server can.
+- **Rejected:** Excluding a server from recoveries after its first stall. Owners keep standbys on it, and each such region would replay a whole log instead.
+- **Cost:** After a pause of its process alone, a server's regions return 2 s later.
+- **Test:** `TestServerThatIsFencedRepeatedlyGetsNoRegionsOfOthers`.

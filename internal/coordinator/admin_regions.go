@@ -111,6 +111,8 @@ func (a *admin) selectMoveTarget(planner *planning.Planner, region metastore.Reg
 		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is not live", name)
 	case server.State != pb.Server_STATE_ACTIVE:
 		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is draining or being removed", name)
+	case server.IsDemoted():
+		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is evicted: %s", name, server.DemotionCause)
 	}
 	if sample := a.sampler.getRecentSample(server.Incarnation); sample != nil && sample.report.Impairment != "" {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is impaired: %s", name, sample.report.Impairment)

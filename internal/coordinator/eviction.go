@@ -25,3 +25,14 @@ func (h *healthMonitor) evictServer(ctx context.Context, server *pb.Server, caus
 	}
 	return nil
 }
+
+// readmitServer ends a demotion before the end of its probation. The server must still show its speed before its regions return.
+func (h *healthMonitor) readmitServer(ctx context.Context, server *pb.Server, cause string) error {
+	if !h.tracker.directory.GetServer(server.Id).IsDemoted() {
+		return nil
+	}
+	h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)
+	h.events.recordEvent("healthy", server.Name, "%s is no longer evicted: %s", server.Name, cause)
+	defer h.changed.NotifyAll() // The next decision evicts the slower server.
+	return h.setDemotionCause(ctx, server, "")
+}

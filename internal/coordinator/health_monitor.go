@@ -26,7 +26,7 @@ const (
 	// that counts as an impairment.
 	unreachableTimeout = 8 * time.Second
 
-	silenceCause = "it is silent"
+	silenceCause, stopCause = "it is silent", "it has stopped"
 )
 
 // healthMonitor collects the evidence about each server, and executes what
@@ -84,7 +84,7 @@ func (h *healthMonitor) decideActions(suspects []uint64) (decisions []serverheal
 			if e == nil {
 				e = &serverhealth.Evidence{}
 			} else if e.Server.Incarnation != server.Incarnation {
-				e = &serverhealth.Evidence{FenceTime: e.FenceTime}
+				e = &serverhealth.Evidence{FenceTime: e.FenceTime, Latency: e.Latency}
 			}
 			e.Server, e.RegionCount = server, len(c.regionsByOwner[server.Incarnation])
 			var cause string
@@ -92,7 +92,7 @@ func (h *healthMonitor) decideActions(suspects []uint64) (decisions []serverheal
 				cause, e.IsStopped = silenceCause, h.monitor.HasSurrendered(server.Incarnation)
 			}
 			if e.IsStopped {
-				cause = "it has stopped"
+				cause = stopCause
 			}
 			e.Silence = e.Silence.Observe(cause, now)
 			servers, current[server.Id] = append(servers, e), e
@@ -106,10 +106,6 @@ func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 	server := decision.Server
 	switch decision.Action {
 	case serverhealth.Fence:
-		if decision.Cause == silenceCause {
-			h.loads.isUnproven.RemoveExpired()
-			h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)
-		}
 		h.startFence(server, decision.Cause)
 	case serverhealth.Drain:
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.DrainTime = cmp.Or(e.DrainTime, time.Now()) })
@@ -123,11 +119,17 @@ func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 		})
 	case serverhealth.Evict:
 		h.tasks.startTask("evict server", server.Id, func(ctx context.Context, _ uint64) error { return h.evictServer(ctx, server, decision.Cause) })
+	case serverhealth.Readmit:
+		h.tasks.startTask("readmit server", server.Id, func(ctx context.Context, _ uint64) error { return h.readmitServer(ctx, server, decision.Cause) })
 	}
 }
 
 func (h *healthMonitor) startFence(server *pb.Server, cause string) {
 	h.tasks.startTask(recoveryTask, server.Incarnation, func(ctx context.Context, incarnation uint64) error {
+		if cause == silenceCause || cause == stopCause { // A process that was only paused registers again.
+			h.loads.isFlapping.Set(server.ProcessId, h.loads.isUnproven.Get(server.ProcessId), maxUnprovenDuration)
+			h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)
+		}
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.FenceTime = time.Now() })
 		return h.recovery.recoverIncarnation(ctx, incarnation, cause)
 	})

@@ -40,8 +40,6 @@ type index struct {
 	restartCounts map[uint64]int
 	// serverRevision is that of the last change of a server record.
 	serverRevision int64
-	// lastMembershipChange is when a server record last changed, other than in its disk state.
-	lastMembershipChange time.Time
 	// failoverRevision is the last revision at which a region of a fenced incarnation was
 	// reassigned, or an incarnation without regions was fenced.
 	failoverRevision int64
@@ -109,10 +107,6 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 	}
 	for _, change := range changes.Servers {
 		x.serverRevision = state.Revision
-		// A filling disk is when splits and moves are needed most.
-		if change.Old == nil || change.New == nil || change.Old.DiskState == change.New.DiskState {
-			x.lastMembershipChange = now
-		}
 		if change.New == nil {
 			delete(x.restartTimes, change.ID)
 			delete(x.restartCounts, change.ID)
@@ -121,7 +115,7 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 				x.restartCounts[change.ID] = 0
 			}
 			x.restartTimes[change.ID] = now
-			x.restartCounts[change.ID]++
+			x.restartCounts[change.ID] = limitRestartCount(x.restartCounts[change.ID]+1, change.Old, change.New)
 		}
 	}
 	for _, change := range changes.Parts {

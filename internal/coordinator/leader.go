@@ -55,10 +55,7 @@ func newLeader(ctx context.Context, c *Coordinator) *leader {
 		tracker: c.tracker, store: c.store, monitor: c.monitor, tasks: tasks, events: events, sampler: sampler, loads: loads,
 		recovery: recovery, balancer: balancer, openFailures: &openFailureDetector{tracker: c.tracker, caller: caller, logs: c.logs},
 	}
-	speeds := &speedMonitor{
-		tracker: c.tracker, logPool: c.logs.Pool, events: events, caller: caller, health: health,
-		comparisonSlots: semaphore.NewWeighted(maxComparisonCount),
-	}
+	speeds := &speedMonitor{tracker: c.tracker, logPool: c.logs.Pool, events: events, caller: caller, health: health}
 	status := &statusReporter{
 		termCtx: ctx, config: c.config, tracker: c.tracker, network: c.network, monitor: c.monitor, pool: c.pool, logs: c.logs,
 		timeKeeper: c.timeKeeper, events: events, caller: caller, sampler: sampler, transitions: transitions, loads: loads, deadLogs: deadLogs, speeds: speeds,

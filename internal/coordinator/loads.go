@@ -20,8 +20,9 @@ type loadModel struct {
 	recoveries syncutil.Map[uint64, recoveryProgress]
 	// wasImpaired holds, by server id, those that must not receive regions yet.
 	wasImpaired syncutil.ExpiringMap[uint64, bool]
-	// isUnproven holds, by process id, those that were fenced as silent and have not shown their speed since.
-	isUnproven syncutil.ExpiringMap[uint64, bool]
+	// isUnproven holds, by process id, those that have stalled and have not shown their speed since.
+	// isFlapping holds those of them that were fenced again meanwhile.
+	isUnproven, isFlapping syncutil.ExpiringMap[uint64, bool]
 }
 
 // newPlanner returns a planner over the current servers. Their loads include
@@ -52,7 +53,7 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 		addedLoads[transition.targetID] = append(addedLoads[transition.targetID], planning.Load{RegionCount: 1})
 	}
 	for _, candidate := range candidates {
-		candidate.IsImpaired = candidate.IsDemoted() || m.wasImpaired.Get(candidate.Id)
+		candidate.IsImpaired = candidate.IsDemoted() || m.wasImpaired.Get(candidate.Id) || m.isFlapping.Get(candidate.ProcessId)
 		candidate.IsEligible = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsImpaired
 		for _, added := range addedLoads[candidate.Id] {
 			candidate.AddRegions(added.RegionCount, added.RequestRate)

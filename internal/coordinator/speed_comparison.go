@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,37 +10,22 @@ import (
 )
 
 // This file decides from probes whether a server is slower than its peers. It performs no I/O.
+// The rule is the share of time in which a probe is late, so long and short delays count alike.
 
 const (
-	// A server becomes slow above slowFactor times the latency of its peers, and healthy
-	// again below healthyFactor times that.
+	// A probe is late above slowFactor times the latency of the peers, and in a probation above healthyFactor times that.
 	slowFactor    = 4
 	healthyFactor = 3
 
-	// A server is busy if it uses busyUtilization of its processors, or if it does busyFactor
-	// times the work of its peers and at least one of the minimum rates.
-	busyUtilization           = 0.6
-	busyFactor                = 2
-	minBusyCoreCount          = 0.5
-	minBusyRequestsPerSecond  = 1000
-	minBusyDiskBytesPerSecond = 16 << 20
-	// A server that writes files at bulkWriteBytesPerSecond is busy whatever its peers do,
-	// because a bulk load saturates all servers, each at other moments.
-	bulkWriteBytesPerSecond = 8 << 20
-	// The same holds for the handshakes of a cold start of the clients.
-	coldStartConnectionsPerSecond = 40
+	// A comparison ends after minGapLimit without a late probe, or after gapFactor times the last one's latency if that is longer.
+	minGapLimit = 500 * time.Millisecond
+	gapFactor   = 2
+	// It also ends after maxConfirmationCount times the metric's confirmationDuration, so that old rounds hide no change.
+	maxConfirmationCount = 3
 
-	// On a saturated machine, the network stack and the hypervisor take up to two thirds of the
-	// processor time. So saturatedUtilization is busy too, if it is over minSaturatedCoreCount.
-	saturatedUtilization  = 1.0 / 3
-	minSaturatedCoreCount = 1.2
-
-	// A server with busyWaitingThreadCount threads in the kernel's run queue is busy if its
-	// peers wait starvedFactor times as long as they run, or if it runs waitingBusyFactor times
-	// as long as they do. With spare cores, threads wait about as long as they run.
-	starvedFactor          = 2.5
-	waitingBusyFactor      = 1.5
-	busyWaitingThreadCount = 0.5
+	// minStallCount responses of minStallLatency need no confirmationDuration, because such a server's queue may be growing.
+	minStallCount   = 3
+	minStallLatency = 100 * time.Millisecond
 )
 
 // latencyMetric is one way in which a machine can be slow.
@@ -47,93 +33,146 @@ type latencyMetric struct {
 	// description takes the latencies of the server and of its peers.
 	description  string
 	includesSync bool
-	// summarize reduces the sorted latencies of one round, of which there are at least two.
-	summarize func(latencies []time.Duration) time.Duration
 	// minPeerLatency replaces any lower latency of the peers, so that a small delay is never slow.
 	minPeerLatency time.Duration
-	// confirmationDuration is how long every round must show the slowness.
+	// A server is slow if a probe is late during minLateShare of the time, for confirmationDuration.
+	minLateShare         float64
 	confirmationDuration time.Duration
+	// intervalFactor multiplies the interval of the probes outside rounds.
+	intervalFactor time.Duration
 }
 
 var (
-	// slowResponses shows a slow network or processor. A throttled process delays only some
-	// probes, and a lost packet or a collection only one.
+	// slowResponses shows a slow network or processor.
 	slowResponses = &latencyMetric{
 		description:    "it is slow: it answers in %v, and its peers in %v",
-		summarize:      func(latencies []time.Duration) time.Duration { return latencies[len(latencies)-2] },
-		minPeerLatency: 4 * time.Millisecond, confirmationDuration: time.Second,
+		minPeerLatency: 4 * time.Millisecond, minLateShare: 1.0 / 3, confirmationDuration: time.Second, intervalFactor: 1,
 	}
-	slowSyncs = &latencyMetric{
-		description: "it is slow: its disk syncs in %v, and those of its peers in %v", includesSync: true,
-		summarize:      findMedian[time.Duration],
-		minPeerLatency: 5 * time.Millisecond, confirmationDuration: 2 * time.Second,
+	// slowDisks shows slow syncs of the journal, and slow reads of files.
+	slowDisks = &latencyMetric{
+		description: "it is slow: its disk takes %v, and those of its peers %v", includesSync: true,
+		minPeerLatency: 5 * time.Millisecond, minLateShare: 0.6, confirmationDuration: 2 * time.Second, intervalFactor: 8,
 	}
+	latencyMetrics = []*latencyMetric{slowResponses, slowDisks}
 )
 
-// getThreshold returns the highest latency that is not slow beside peerLatency.
+// getThreshold returns the highest latency that is not late beside peerLatency.
 func (m *latencyMetric) getThreshold(peerLatency time.Duration, factor int) time.Duration {
 	return time.Duration(factor) * max(peerLatency, m.minPeerLatency)
 }
 
-// measurement is one server's result in one round of probes.
-type measurement struct {
-	latency time.Duration
-	// The rates of its work during the round.
-	utilization, coreCount, requestsPerSecond, diskBytesPerSecond, writtenBytesPerSecond, connectionsPerSecond float64
-	// waitingThreadCount is the mean number of its threads in the kernel's run queue.
-	waitingThreadCount float64
+func (m *latencyMetric) isStall(latency time.Duration) bool {
+	return !m.includesSync && latency >= minStallLatency
 }
 
-func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse) measurement {
-	elapsed := time.Duration(last.UptimeNanoseconds - first.UptimeNanoseconds)
-	getRate := func(firstCount, lastCount uint64) float64 {
-		return (float64(lastCount) - float64(firstCount)) / elapsed.Seconds()
-	}
-	coreCount := getRate(first.CpuMicroseconds, last.CpuMicroseconds) / 1e6
-	return measurement{
-		latency: latency, utilization: coreCount / float64(last.ProcessorCount), coreCount: coreCount,
-		requestsPerSecond: getRate(first.RequestCount, last.RequestCount), diskBytesPerSecond: getRate(first.DiskBytes, last.DiskBytes),
-		writtenBytesPerSecond: getRate(first.WrittenBytes, last.WrittenBytes),
-		connectionsPerSecond:  getRate(first.AcceptedConnectionCount, last.AcceptedConnectionCount),
-		waitingThreadCount:    getRate(first.RunDelayMicroseconds, last.RunDelayMicroseconds) / 1e6,
-	}
+// probeSample is one probe. Its duration includes the pause before it.
+type probeSample struct{ latency, duration time.Duration }
+
+// probeSeries holds consecutive probes of one server, and the first and last reply.
+type probeSeries struct {
+	samples     []probeSample
+	first, last *pb.ProbeServerResponse
 }
 
-// combinePeers returns the median of each field, so that one other slow peer hides nothing.
-func combinePeers(peers []measurement) measurement {
-	var latencies []time.Duration
-	var coreCounts, requestRates, diskRates, waitingThreadCounts []float64
-	for _, peer := range peers {
-		latencies, coreCounts = append(latencies, peer.latency), append(coreCounts, peer.coreCount)
-		requestRates, diskRates = append(requestRates, peer.requestsPerSecond), append(diskRates, peer.diskBytesPerSecond)
-		waitingThreadCounts = append(waitingThreadCounts, peer.waitingThreadCount)
+// computeMeanLatency weighs each sample by its duration, since more requests arrive during a long one.
+func computeMeanLatency(samples []probeSample) time.Duration {
+	var weightedSum, totalSeconds float64
+	for _, sample := range samples {
+		weightedSum += float64(sample.latency) * sample.duration.Seconds()
+		totalSeconds += sample.duration.Seconds()
 	}
-	return measurement{
-		latency: findMedian(latencies), coreCount: findMedian(coreCounts), waitingThreadCount: findMedian(waitingThreadCounts),
-		requestsPerSecond: findMedian(requestRates), diskBytesPerSecond: findMedian(diskRates),
-	}
+	return time.Duration(weightedSum / max(totalSeconds, time.Nanosecond.Seconds()))
 }
 
-// isBusy reports whether its own work explains the server's latency. Evicting it
-// would only pass that work on.
-func (m measurement) isBusy(peers measurement) bool {
-	return m.utilization > busyUtilization || m.utilization > saturatedUtilization && m.coreCount > minSaturatedCoreCount ||
-		m.writtenBytesPerSecond > bulkWriteBytesPerSecond || m.connectionsPerSecond > coldStartConnectionsPerSecond ||
-		m.waitingThreadCount > busyWaitingThreadCount && (peers.isStarved() || m.coreCount > waitingBusyFactor*peers.coreCount) ||
-		m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
-		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) ||
-		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)
-}
-
-func (m measurement) isStarved() bool {
-	return m.waitingThreadCount > max(starvedFactor*m.coreCount, busyWaitingThreadCount/2)
-}
-
-// findMedian sorts values, and returns the upper median, or zero if there is none.
-func findMedian[Value cmp.Ordered](values []Value) (median Value) {
-	if len(values) == 0 {
-		return median
+// measurePeer reports at least half of the longest latency, so that a stall which the peers share is not late.
+func (s probeSeries) measurePeer() measurement {
+	latency := computeMeanLatency(s.samples)
+	for _, sample := range s.samples {
+		latency = max(latency, sample.latency/2)
 	}
-	slices.Sort(values)
-	return values[len(values)/2]
+	return newMeasurement(latency, s.first, s.last)
+}
+
+// probeRound holds the probes of a server, and the medians of its peers at the same time.
+type probeRound struct {
+	own   probeSeries
+	peers measurement
+}
+
+// isHealthy reports whether the round passes a check of a probation.
+func (r probeRound) isHealthy(metric *latencyMetric) bool {
+	var lateDuration, duration time.Duration
+	for _, sample := range r.own.samples {
+		duration += sample.duration
+		if sample.latency > metric.getThreshold(r.peers.latency, healthyFactor) {
+			lateDuration += sample.latency
+		}
+	}
+	return lateDuration.Seconds() < metric.minLateShare/2*duration.Seconds()
+}
+
+// comparison accumulates the rounds that follow a late probe.
+type comparison struct {
+	metric *latencyMetric
+	// triggerLatency is that of the probe that began it. No peer was probed beside that one, so it adds no late time.
+	triggerLatency time.Duration
+
+	// own spans all rounds, so that the backlog of a stall counts as no higher rate of work.
+	own      probeSeries
+	peers    []measurement
+	duration time.Duration
+	// lateLatencies are those of the late samples, the last of which ended at lastLateOffset.
+	lateLatencies  []time.Duration
+	lastLateOffset time.Duration
+}
+
+// addRound reports whether the server is slow, and whether that verdict is final.
+func (c *comparison) addRound(round probeRound) (isSlow, isFinal bool) {
+	c.own = probeSeries{samples: append(c.own.samples, round.own.samples...), first: cmp.Or(c.own.first, round.own.first), last: round.own.last}
+	c.peers = append(c.peers, round.peers)
+	for _, sample := range round.own.samples {
+		c.duration += sample.duration
+		if sample.latency > c.metric.getThreshold(round.peers.latency, slowFactor) {
+			c.lateLatencies, c.lastLateOffset = append(c.lateLatencies, sample.latency), c.duration
+		} else if c.duration-c.lastLateOffset > c.getGapLimit() {
+			return false, true
+		}
+	}
+	var lateDuration time.Duration
+	for _, latency := range c.lateLatencies {
+		lateDuration += latency
+	}
+	if c.isConfirmed() {
+		longest := slices.Max(c.lateLatencies) // A single stall, such as a collection, is no slowness.
+		if (lateDuration - longest).Seconds() >= c.metric.minLateShare*(c.duration-longest).Seconds() {
+			return !newMeasurement(0, c.own.first, c.own.last).isBusy(combinePeers(c.peers)), true
+		}
+		if c.duration >= maxConfirmationCount*c.metric.confirmationDuration {
+			return false, true
+		}
+	}
+	return false, (c.triggerLatency + lateDuration).Seconds() < c.metric.minLateShare/2*(c.triggerLatency+c.duration).Seconds()
+}
+
+// isConfirmed reports whether the late probes span the metric's confirmationDuration, or include minStallCount stalls.
+func (c *comparison) isConfirmed() bool {
+	stallCount := 0
+	for _, latency := range append([]time.Duration{c.triggerLatency}, c.lateLatencies...) {
+		if c.metric.isStall(latency) {
+			stallCount++
+		}
+	}
+	return len(c.lateLatencies) > 1 && (stallCount >= minStallCount || c.triggerLatency+c.lastLateOffset >= c.metric.confirmationDuration)
+}
+
+func (c *comparison) getGapLimit() time.Duration {
+	lastLatency := c.triggerLatency
+	if len(c.lateLatencies) > 0 {
+		lastLatency = c.lateLatencies[len(c.lateLatencies)-1]
+	}
+	return max(minGapLimit, gapFactor*lastLatency)
+}
+
+func (c *comparison) describeSlowness() string {
+	return fmt.Sprintf(c.metric.description, computeMeanLatency(c.own.samples).Round(time.Millisecond), combinePeers(c.peers).latency.Round(100*time.Microsecond))
 }

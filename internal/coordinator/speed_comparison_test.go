@@ -80,3 +80,10 @@ func TestHalfOfASlowResponseStartsAComparison(t *testing.T) {
 		require.Equal(t, slowResponses.getThreshold(peerLatency, slowFactor)/2, monitor.getProbeThreshold(slowResponses))
 	}
 }
+
+func TestRequestsMakeNoServerBusyThatRunsLessThanItsPeers(t *testing.T) {
+	peers := measurement{coreCount: 0.5, requestsPerSecond: 5000}
+	for coreCount, isBusy := range map[float64]bool{0.2: false, 0.7: true} {
+		require.Equal(t, isBusy, measurement{coreCount: coreCount, requestsPerSecond: 12_000}.isBusy(peers), "coreCount=%v", coreCount)
+	}
+}

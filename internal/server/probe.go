@@ -37,7 +37,12 @@ func (s *Server) answerProbe(ctx context.Context, request *pb.ProbeServerRequest
 		if err := s.segments.ProbeDisk(ctx); err != nil {
 			return nil, err
 		}
-		response.SyncMicroseconds = uint64(time.Since(start).Microseconds())
+		syncDuration := time.Since(start)
+		start = time.Now()
+		if err := s.files.ProbeRead(ctx); err != nil {
+			return nil, err
+		}
+		response.SyncMicroseconds = uint64(max(syncDuration, time.Since(start)).Microseconds())
 	}
 	if !request.IncludesCounts {
 		return response, nil

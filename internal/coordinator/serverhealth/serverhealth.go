@@ -8,13 +8,14 @@
 //	Stopped   fence                         fence
 //	Silent    fence                         fence after SilenceConfirmation
 //	Impaired  drain, and then fence         the same after impairmentConfirmation
-//	Slow      demote and fence              nothing
+//	Slow      demote and fence              displace a much faster demoted server
 //
 // No decision affects safety: a fence may come at any time.
 package serverhealth
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -33,6 +34,12 @@ const (
 	recoveryPeriod = 5 * time.Second
 	// High latency is weak evidence, so its limit is one machine in slowLimitDivisor, or minSlowLimit.
 	slowLimitDivisor, minSlowLimit = 10, 2
+	// highLatencyLifetime is how long an observation of high latency counts.
+	highLatencyLifetime = 500 * time.Millisecond
+	// SevereLatency is where only demoted machines count against that limit, and a server displaces
+	// one of them whose latency is displacementFactor times lower.
+	SevereLatency      = 50 * time.Millisecond
+	displacementFactor = 2
 )
 
 // State is a server's health. A later one takes precedence.
@@ -81,6 +88,8 @@ type Evidence struct {
 	// IsStopped is set with Silence.
 	IsStopped                        bool
 	Silence, Impairment, HighLatency Symptom
+	// Latency is the mean at its last HighLatency, or in the last check of its probation. Zero is unknown.
+	Latency time.Duration
 	// ReportTime is that of its last report, and FenceTime that of its last fence by this leader.
 	ReportTime, FenceTime time.Time
 	// DrainTime is when the drain for its impairment began, or zero.
@@ -101,7 +110,7 @@ func (e *Evidence) GetState(now time.Time) State {
 		return Silent
 	case e.Impairment.Cause != "":
 		return Impaired
-	case e.HighLatency.Cause != "" || e.Server.IsDemoted():
+	case now.Sub(e.HighLatency.LastTime) < highLatencyLifetime || e.Server.IsDemoted():
 		return Slow
 	case isRecovering:
 		return Recovering
@@ -120,6 +129,8 @@ const (
 	Fence
 	// Evict demotes it, so that it gets no regions and no copies, and fences it if it has regions.
 	Evict
+	// Readmit ends its demotion, so that a slower server can be evicted.
+	Readmit
 )
 
 // Decision is an action on a server, with its cause.
@@ -134,7 +145,8 @@ type Decision struct {
 func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 	// A slow server can replace an impaired one, so replacements counts it as healthy.
 	cluster, replacements := newCensus(servers, Healthy, now), newCensus(servers, Slow, now)
-	for _, e := range servers {
+	slowestFirst := slices.SortedStableFunc(slices.Values(servers), func(a, b *Evidence) int { return cmp.Compare(b.Latency, a.Latency) })
+	for _, e := range slowestFirst {
 		decision := Decision{Server: e.Server}
 		switch e.GetState(now) {
 		case Stopped:
@@ -153,8 +165,14 @@ func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 				}
 			}
 		case Slow:
-			if isDemoted := e.Server.IsDemoted(); !isDemoted && cluster.admitDemotion(e.Server) || isDemoted && e.RegionCount > 0 && cluster.canReplace(time.Time{}) {
+			switch isDemoted := e.Server.IsDemoted(); {
+			case !cluster.canReplace(time.Time{}) || isDemoted && e.RegionCount == 0:
+			case isDemoted || cluster.admitDemotion(e):
 				decision.Action, decision.Cause = Evict, cmp.Or(e.Server.DemotionCause, e.HighLatency.Cause)
+			default:
+				if displaced := findDisplacedServer(slowestFirst, e.Latency); displaced != nil {
+					decision = Decision{displaced, Readmit, e.Server.Name + " is slower, because " + e.HighLatency.Cause}
+				}
 			}
 		}
 		if decision.Action != 0 {
@@ -162,6 +180,16 @@ func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 		}
 	}
 	return decisions
+}
+
+// findDisplacedServer returns the fastest demoted server if one with latency may displace it, and otherwise nil.
+func findDisplacedServer(slowestFirst []*Evidence, latency time.Duration) *pb.Server {
+	for _, e := range slices.Backward(slowestFirst) {
+		if e.Server.Live && e.Server.IsDemoted() && e.Latency > 0 && latency >= max(SevereLatency, displacementFactor*e.Latency) {
+			return e.Server
+		}
+	}
+	return nil
 }
 
 // census divides the machines that are not absent into healthy and failing ones.
@@ -172,11 +200,13 @@ type census struct {
 	failingMachines, failingRacks map[string]bool
 	// excludedMachines are the failing ones, except those that are slow and not yet demoted.
 	excludedMachines map[string]bool
+	// demotedMachines are those of them with a demoted server.
+	demotedMachines map[string]bool
 }
 
 // newCensus counts a server in acceptedState as healthy too.
 func newCensus(servers []*Evidence, acceptedState State, now time.Time) census {
-	c := census{map[string]time.Time{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	c := census{map[string]time.Time{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for _, e := range servers {
 		switch machine, state := e.Server.MachineId, e.GetState(now); state {
 		case Absent:
@@ -188,6 +218,9 @@ func newCensus(servers []*Evidence, acceptedState State, now time.Time) census {
 			c.failingMachines[machine], c.failingRacks[e.Server.Rack] = true, true
 			if state != Slow || e.Server.IsDemoted() {
 				c.excludedMachines[machine] = true
+			}
+			if e.Server.IsDemoted() {
+				c.demotedMachines[machine] = true
 			}
 		}
 	}
@@ -220,12 +253,16 @@ func (c census) canReplace(since time.Time) bool {
 	return healthyCount >= placement.ReplicaCount && c.isFailureLocal(healthyCount)
 }
 
-// admitDemotion counts the machine of server as excluded, if the limit allows that.
-func (c census) admitDemotion(server *pb.Server) bool {
+// admitDemotion counts the machine of e as demoted, if the limit allows that.
+func (c census) admitDemotion(e *Evidence) bool {
 	limit := max(minSlowLimit, (len(c.reportTimes)+len(c.failingMachines))/slowLimitDivisor)
-	if !c.canReplace(time.Time{}) || len(c.excludedMachines) >= limit && !c.excludedMachines[server.MachineId] {
+	machine, countedMachines := e.Server.MachineId, c.excludedMachines
+	if e.Latency >= SevereLatency {
+		countedMachines = c.demotedMachines
+	}
+	if len(countedMachines) >= limit && !countedMachines[machine] {
 		return false
 	}
-	c.excludedMachines[server.MachineId] = true
+	c.excludedMachines[machine], c.demotedMachines[machine] = true, true
 	return true
 }

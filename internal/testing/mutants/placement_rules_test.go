@@ -56,7 +56,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"a slow server has the load of its peers during its probation",
-		"coordinator/speed_monitor.go", "peerCoreCount = peers.coreCount", "",
+		"coordinator/speed_probation.go", "peerCoreCount = rounds[0].peers.coreCount", "",
 		"coordinator", "ServerThatIsSlowOnlyUnderLoadStaysEvicted",
 	},
 	{
@@ -86,7 +86,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"a slow server that was silent is evicted once it has regions",
-		"coordinator/speed_monitor.go", "len(m.tracker.listOwnedRegions(server.Incarnation)) > 0", "false",
+		"coordinator/speed_probation.go", "len(m.tracker.listOwnedRegions(server.Incarnation)) > 0", "false",
 		"coordinator", "SlowServerThatWasSilentIsEvicted",
 	},
 	{

@@ -1,0 +1,36 @@
+package mutants_test
+
+func init() { mutants = append(mutants, speedMutants...) }
+
+var speedMutants = []mutant{
+	{
+		"three stalls need no confirmation",
+		"coordinator/speed_comparison.go", "stallCount >= minStallCount ||", "",
+		"coordinator", "WhateverTheLengthOfItsDelays/responses",
+	},
+	{
+		"a probe of the disk reads a file",
+		"replication/filestore/probe.go", "if !isFound {", "if !isFound || true {",
+		"coordinator", "WhateverTheLengthOfItsDelays/reads",
+	},
+	{
+		"a lost packet is no late probe",
+		"coordinator/speed_probes.go", "time.AfterFunc(hedgeDelay,", "time.AfterFunc(probeTimeout,",
+		"coordinator", "RareDelaysEvictNoServer/lost",
+	},
+	{
+		"a displaced server shows its speed before its regions return",
+		"coordinator/eviction.go", "h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)", "",
+		"coordinator", "MuchSlowerServerDisplaces",
+	},
+	{
+		"a server that is fenced repeatedly gets no regions",
+		"coordinator/loads.go", "|| m.isFlapping.Get(candidate.ProcessId)", "",
+		"coordinator", "FencedRepeatedlyGetsNoRegions",
+	},
+	{
+		"a server that stays slow after a silence is evicted",
+		"coordinator/speed_probation.go", "time.Since(startTime) > maxStallCheckDuration", "startTime.IsZero()",
+		"coordinator", "StaysSlowAfterASilence",
+	},
+}
