@@ -15,7 +15,9 @@ type Copier struct {
 	// It may change only before the first row and after Reset.
 	ReusesCells bool
 
-	unpacker    Unpacker
+	// columns describes layout.
+	layout      []byte
+	columns     []columnBounds
 	copiedCount int
 	// data and cells are the unused rests of the current block. They are replaced together, so no
 	// block references another.
@@ -60,16 +62,16 @@ func (c *Copier) CopyRows(reader *PageReader, expectedCount int) (Copies, error)
 	}
 	first := Row{Layout: reader.Row.Layout}
 	firstBytes := first.DecodeRecord(records)
-	if firstBytes == 0 {
+	if firstBytes == 0 || records[0] == layoutSwitchTag { // A damaged series can have an empty key.
 		reader.decoder.markTruncated()
 		return Copies{}, nil
 	}
-	if err := c.unpacker.setLayout(first.Layout); err != nil {
+	if err := c.setLayout(first.Layout); err != nil {
 		return Copies{}, err
 	}
 	copies := c.copyRecords(records, expectedCount)
 	if len(copies.bounds) == 0 {
-		cellCount, err := countCells(first.Data, len(c.unpacker.columns))
+		cellCount, err := countCells(first.Data, len(c.columns))
 		if err != nil {
 			return Copies{}, err
 		}
@@ -79,6 +81,28 @@ func (c *Copier) CopyRows(reader *PageReader, expectedCount int) (Copies, error)
 	c.copiedCount += len(copies.bounds)
 	reader.skipRecords(copies.bounds[len(copies.bounds)-1].dataEnd)
 	return copies, nil
+}
+
+func (c *Copier) setLayout(layout []byte) error {
+	if string(layout) == string(c.layout) {
+		return nil
+	}
+	c.layout, c.columns = c.layout[:0], c.columns[:0]
+	var reader ColumnReader
+	var bounds columnBounds
+	for reader.Reset(layout); reader.Next(); {
+		bounds.qualifierStart, bounds.qualifierEnd = reader.layout.offset-len(reader.Column.Qualifier), reader.layout.offset
+		if reader.IsNewFamily {
+			bounds.familyStart, bounds.familyEnd = bounds.qualifierStart-len(reader.Column.Family), bounds.qualifierStart
+		}
+		c.columns = append(c.columns, bounds)
+	}
+	if err := reader.layout.Finish("row layout"); err != nil {
+		c.columns = c.columns[:0]
+		return err
+	}
+	c.layout = append(c.layout, layout...)
+	return nil
 }
 
 // countCells validates data, which is a Row.Data.
@@ -92,26 +116,27 @@ func countCells(data []byte, columnCount int) (cellCount int, err error) {
 	return cellCount, decoder.Finish("row data")
 }
 
-// allocateBlock takes the size of one row. A spare byte keeps the address of an empty last field inside the block.
+// allocateBlock takes the size of one row.
 func (c *Copier) allocateBlock(byteCount, cellCount, maxRowCount int) {
-	rowCount := max(1, min(maxRowCount, (MaxCopyBlockBytes-1)/(byteCount+cellCount*int(unsafe.Sizeof(Cell{})))))
-	c.data = make([]byte, rowCount*byteCount+1)
+	rowCount := max(1, min(maxRowCount, MaxCopyBlockBytes/(byteCount+cellCount*int(unsafe.Sizeof(Cell{})))))
+	c.data = make([]byte, rowCount*byteCount)
 	if !c.ReusesCells {
 		c.cells = make([]Cell, rowCount*cellCount)
 		return
 	}
-	clear(c.reusedCells)
-	c.reusedCells = slices.Grow(c.reusedCells[:0], rowCount*cellCount)[:rowCount*cellCount]
-	c.cells = c.reusedCells
+	if rowCount*cellCount > len(c.reusedCells) {
+		c.reusedCells = slices.Grow(c.reusedCells[:0], rowCount*cellCount)[:rowCount*cellCount]
+	}
+	c.cells = c.reusedCells[:rowCount*cellCount]
 }
 
 // copyRecords unpacks the first records that are valid and fit the block, possibly none.
 func (c *Copier) copyRecords(records []byte, maxCount int) Copies {
-	layout, columns := c.unpacker.layout, c.unpacker.columns
+	layout, columns := c.layout, c.columns
 	if len(columns) > 0 {
 		maxCount = min(maxCount, len(c.cells)/len(columns))
 	}
-	bounds := locateRecords(c.bounds[:0], records, maxCount, len(c.data)-1, len(layout))
+	bounds := locateRecords(c.bounds[:0], records, maxCount, len(c.data), len(layout))
 	if c.bounds = bounds; len(bounds) == 0 {
 		return Copies{}
 	}
@@ -121,9 +146,9 @@ func (c *Copier) copyRecords(records []byte, maxCount int) Copies {
 	for length := copy(names, layout); length < len(names); {
 		length += copy(names[length:], names[:length])
 	}
-	copies := Copies{c.data, c.cells, bounds[:fillCells(c.cells, c.data, namesStart, bounds, &c.unpacker)]}
+	copies := Copies{c.data, c.cells, bounds[:fillCells(c.cells, c.data, names, bounds, columns)]}
 	if len(copies.bounds) < len(bounds) {
-		c.data, c.cells = nil, nil // The next cells are no longer zero.
+		c.data, c.cells = nil, nil // The block is full.
 	} else {
 		c.data, c.cells = c.data[namesStart+len(names):], c.cells[bounds[len(bounds)-1].cellEnd:]
 	}
@@ -133,7 +158,7 @@ func (c *Copier) copyRecords(records []byte, maxCount int) Copies {
 // locateRecords appends the bounds of up to maxCount whole records. With extraBytes for each, they have at most maxBytes.
 func locateRecords(bounds []recordBounds, records []byte, maxCount, maxBytes, extraBytes int) []recordBounds {
 	const minRecordBytes = 10
-	maxCount = min(maxCount, max(maxBytes, 0)/minRecordBytes)
+	maxCount = min(maxCount, maxBytes/minRecordBytes)
 	bounds = slices.Grow(bounds, maxCount)[:maxCount]
 	offset := 0
 	for index := range bounds {

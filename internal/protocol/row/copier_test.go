@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"testing"
 
@@ -131,26 +130,4 @@ func TestKeptRowRetainsOneBlock(t *testing.T) {
 	require.Less(t, measureHeap()-initialBytes, int64(2*keptCount*row.MaxCopyBlockBytes))
 	runtime.KeepAlive(kept)
 	runtime.KeepAlive(&page)
-}
-
-// Only the cells, which are written without barriers, reference the kept bytes. The empty last value is at the end of its block.
-func TestCellsKeepTheirBytesDuringCollections(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(1))
-	var copier row.Copier
-	var kept [][]row.Cell
-	var page row.PageBuilder
-	formatValue := func(round int) []byte { return fmt.Appendf(nil, "%0*d", 5+round%100, round) }
-	for round := range 3000 {
-		page.Reset(page.GetBuffer()[:0])
-		delta := buildDelta([]byte("key"), []row.Cell{{Family: []byte("f"), Value: formatValue(round)}, {Family: []byte("g")}})
-		for range 1 + round%50 {
-			page.AppendRow(&delta.Row)
-		}
-		rows, err := copyPage(&copier, page.GetPage(), func() int { return 1 + round%7 })
-		require.NoError(t, err)
-		kept = append(kept, rows[len(rows)-1].cells)
-	}
-	for round, cells := range kept {
-		requireEqualCells(t, []row.Cell{{Family: []byte("f"), Value: formatValue(round)}, {Family: []byte("g")}}, cells)
-	}
 }

@@ -13,20 +13,10 @@ type Unpacker struct {
 	columns []Column // alias layout
 }
 
-func (u *Unpacker) setLayout(layout []byte) error {
-	if string(layout) == string(u.layout) {
-		return nil
-	}
-	return u.parseLayout(layout)
-}
-
 func (u *Unpacker) parseLayout(layout []byte) error {
 	u.layout, u.columns = append(u.layout[:0], layout...), u.columns[:0]
 	var reader ColumnReader
 	for reader.Reset(u.layout); reader.Next(); {
-		if reader.Column.Family == nil {
-			reader.Column.Family = u.layout[:0:0]
-		}
 		u.columns = append(u.columns, reader.Column)
 	}
 	err := reader.layout.Finish("row layout")
@@ -38,8 +28,10 @@ func (u *Unpacker) parseLayout(layout []byte) error {
 
 // UnpackCells returns the cells of source in the memory of cells. Their names are valid until the next call.
 func (u *Unpacker) UnpackCells(source *Row, cells []Cell) ([]Cell, error) {
-	if err := u.setLayout(source.Layout); err != nil {
-		return nil, err
+	if string(source.Layout) != string(u.layout) {
+		if err := u.parseLayout(source.Layout); err != nil {
+			return nil, err
+		}
 	}
 	cells = slices.Grow(cells[:0], len(u.columns))
 	if u.unpackShortCells(source, cells[:len(u.columns)]) {
