@@ -294,6 +294,7 @@ func (f *follower) isPathBroken(ctx context.Context) (hasGap bool) {
 }
 
 func (f *follower) addBatch(batch *client.ChangeBatch) {
+	f.history.RecordBatch(&f.header.HistoryPosition, f.tableName, batch)
 	for _, entries := range extension.GetEncodedChanges(batch) {
 		f.entries = append(f.entries, entries...)
 	}

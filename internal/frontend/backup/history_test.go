@@ -102,11 +102,29 @@ func TestFollowerWritesNoSegmentOfANewEpochWithoutALeader(t *testing.T) {
 		isReplaced.Store(true)
 		isBlocked.Store(true)
 		segmentCount := len(f.listObjects(segmentDirectory))
-		cluster.RestartInNewEpoch()
+		cluster.RestartInNewEpoch(nil)
 		time.Sleep(time.Minute)
 		isBlocked.Store(false)
 		time.Sleep(4 * segmentInterval)
 		require.ErrorIs(t, stopFollower(), consumer.ErrOtherHistory)
 		require.Len(t, f.listObjects(segmentDirectory), segmentCount)
+	})
+}
+
+func TestFollowerWritesNoChangeThatRecentImagesLack(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		stopFollower := f.startFollower(f.store, time.Hour)
+		time.Sleep(4 * segmentInterval)
+		segmentCount := len(f.listObjects(segmentDirectory))
+		for len(f.listObjects(segmentDirectory)) == segmentCount {
+			time.Sleep(10 * time.Millisecond)
+		}
+		images := f.cluster.CopyDisks()
+		f.writeRows(0, 1, 10)
+		time.Sleep(time.Second)
+		f.cluster.RestartInNewEpoch(images)
+		time.Sleep(4 * segmentInterval)
+		require.ErrorIs(t, stopFollower(), consumer.ErrOtherHistory)
+		require.Len(t, f.listObjects(segmentDirectory), segmentCount+1)
 	})
 }

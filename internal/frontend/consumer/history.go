@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,6 +24,39 @@ var ErrOtherHistory = errors.New("is from a state that this cluster has never ha
 type HistoryPosition struct {
 	EpochID  uint64 `json:"epoch_id,string"`
 	Revision int64  `json:"revision,string"`
+	// LaterChange is nil, or the newest change that was read after Revision. A copy of the disks
+	// can have that revision and lack this change, and lacks it if it lacks any that was read.
+	LaterChange *ChangeMark `json:"later_change,omitempty"`
+}
+
+// ChangeMark identifies a change of a table.
+type ChangeMark struct {
+	TableName string `json:"table_name"`
+	TableID   uint64 `json:"table_id,string"`
+	Key       []byte `json:"key"`
+	Time      int64  `json:"time"`
+}
+
+// checkExists accepts a nil mark, and one that the feed can no longer read, which the consumer's cursor then reports.
+func (m *ChangeMark) checkExists(ctx context.Context, cluster *client.Client) error {
+	if m == nil {
+		return nil
+	}
+	cursor := client.NewChangeCursor(client.Range{Start: m.Key, End: append(slices.Clip(m.Key), 0)}, m.Time-1)
+	cursor.TableID = m.TableID
+	for batch, err := range cluster.Table(m.TableName).ReadChanges(ctx, cursor, client.ChangeOptions{IgnoresRetention: true}) {
+		switch {
+		case IsGap(err) || errors.Is(err, client.ErrTableNotFound):
+			return nil
+		case err != nil:
+			return err
+		case slices.ContainsFunc(batch.Changes, func(change client.Change) bool { return change.Time == m.Time }):
+			return nil
+		case batch.Cursor.GetWatermark() >= m.Time:
+			return ErrOtherHistory
+		}
+	}
+	return ErrOtherHistory
 }
 
 // Advance sets p to a new position, which follows every change that was read before the call, or fails with
@@ -30,17 +64,21 @@ type HistoryPosition struct {
 func (p *HistoryPosition) Advance(ctx context.Context, cluster *client.Client) error {
 	request := &pb.HistoryPosition{EpochId: p.EpochID, Revision: p.Revision}
 	response, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_CheckHistory{CheckHistory: request}})
-	switch check := response.GetHistoryCheck(); {
+	check := response.GetHistoryCheck()
+	switch {
 	case errors.Is(err, client.ErrInvalid):
 		return nil
 	case err != nil:
 		return err
 	case !check.GetIsInHistory():
 		return ErrOtherHistory
-	default:
-		*p = HistoryPosition{check.Current.GetEpochId(), check.Current.GetRevision()}
-		return nil
+	case check.Current.GetEpochId() != p.EpochID:
+		if err := p.LaterChange.checkExists(ctx, cluster); err != nil {
+			return err
+		}
 	}
+	*p = HistoryPosition{EpochID: check.Current.GetEpochId(), Revision: check.Current.GetRevision()}
+	return nil
 }
 
 // HistoryGuard keeps the replies of a reverted cluster from a consumer's output. The start of such a cluster begins
@@ -63,6 +101,17 @@ func (g *HistoryGuard) HasUncheckedEpoch() bool {
 		_, isAccepted := g.acceptedEpochIDs.Load(epochID)
 		return !isAccepted
 	})
+}
+
+// RecordBatch sets the LaterChange of position. It precedes the CheckReplies of batch.
+func (g *HistoryGuard) RecordBatch(position *HistoryPosition, tableName string, batch *client.ChangeBatch) {
+	if len(batch.Changes) == 0 || g.HasUncheckedEpoch() {
+		return
+	}
+	newest := slices.MaxFunc(batch.Changes, func(left, right client.Change) int { return cmp.Compare(left.Time, right.Time) })
+	if position.LaterChange == nil || position.LaterChange.Time < newest.Time {
+		position.LaterChange = &ChangeMark{tableName, batch.Cursor.TableID, slices.Concat(newest.Key, newest.Keys.Start), newest.Time}
+	}
 }
 
 // CheckReplies must follow each read and precede its output, whose position is given. If a server is in

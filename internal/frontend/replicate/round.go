@@ -76,6 +76,7 @@ func (w *copyWriter) renewSourcePosition(ctx context.Context) error {
 }
 
 func (w *copyWriter) applyRound(ctx context.Context, batch *client.ChangeBatch) error {
+	w.history.RecordBatch(&w.progress.SourcePosition, w.tableName, batch)
 	if err := w.checkSourceHistory(ctx); err != nil {
 		return err
 	}

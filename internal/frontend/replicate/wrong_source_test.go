@@ -76,7 +76,7 @@ func TestRoundAfterARestartOfTheSourceAwaitsItsHistory(t *testing.T) {
 					expectedRows := f.scanRows(f.destination.table)
 					isReplaced.Store(isReverted)
 					isBlocked.Store(leaderDelay > 0)
-					f.source.RestartInNewEpoch()
+					f.source.RestartInNewEpoch(nil)
 					f.putRow(f.source.OpenClient().Table(tableName), "1", "later")
 					time.Sleep(leaderDelay)
 					isBlocked.Store(false)
@@ -97,7 +97,8 @@ func TestRoundAfterARestartOfTheSourceAwaitsItsHistory(t *testing.T) {
 
 func TestNewConnectionsWithinAnEpochNeedNoLeader(t *testing.T) {
 	runSites(t, func(f *fixture) {
-		f.source.RestartInNewEpoch()
+		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		f.source.RestartInNewEpoch(nil)
 		result := f.startProcess()
 		time.Sleep(historyInterval)
 		owner := f.source.FindOwner(tableName, []byte("0"))
@@ -107,7 +108,9 @@ func TestNewConnectionsWithinAnEpochNeedNoLeader(t *testing.T) {
 		f.source.Fabric.Heal()
 		f.putRow(f.source.table, "0", "later")
 		time.Sleep(10 * time.Second)
-		require.Empty(f, result)
+		if len(result) > 0 {
+			require.FailNow(f, "the process has ended", "%v", <-result)
+		}
 		f.requireEqualTables()
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
@@ -29,11 +30,13 @@ func NewHistoryReplacer(isReplaced *atomic.Bool) func(context.Context, *metastor
 }
 
 // RestartInNewEpoch kills every server, begins an epoch of the metastore as a restart of all coordinators does, and starts them.
-func (c *Cluster) RestartInNewEpoch() {
+// Unless images is nil, they start on those disks.
+func (c *Cluster) RestartInNewEpoch(images map[string]*memfs.FS) {
 	names := slices.Sorted(maps.Keys(c.Servers))
 	for _, name := range names {
 		c.KillServer(name)
 	}
+	maps.Copy(c.Disks, images)
 	require.NoError(c.t, metastore.NewStore(c.Metastore).StartEpoch(c.t.Context()))
 	for _, name := range names {
 		c.SpawnServer(name)
@@ -41,6 +44,15 @@ func (c *Cluster) RestartInNewEpoch() {
 	for _, name := range names {
 		require.NoError(c.t, c.AwaitServer(name))
 	}
+}
+
+// CopyDisks returns an image of each server's disk.
+func (c *Cluster) CopyDisks() map[string]*memfs.FS {
+	images := map[string]*memfs.FS{}
+	for name, disk := range c.Disks {
+		images[name] = disk.Clone()
+	}
+	return images
 }
 
 // NewPositionBlocker wraps an Options.Interceptor. While isBlocked is set, the consumers' positions get no answer, as without a leader.

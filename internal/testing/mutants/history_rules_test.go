@@ -24,6 +24,11 @@ var historyMutants = []mutant{
 		"frontend/replicate", "RestartOfTheSourceAwaitsItsHistory",
 	},
 	{
+		"a new epoch must have the newest change that a consumer has read",
+		"frontend/consumer/history.go", "if m == nil {", "if true {",
+		"frontend/replicate", "RevertToImagesAfterTheLastPosition",
+	},
+	{
 		"a change stream starts before the error of a region's clock",
 		"storage/changelog/read.go", " - v.MaxStampLead.Microseconds()", "",
 		"frontend/bigtable", "SmallerClockError",
