@@ -55,13 +55,10 @@ func startConstantServer(t testing.TB) string {
 	require.NoError(t, replica.Apply(delta))
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
 	catalog.NewService(catalog.ServiceConfig{Replica: replica}).Register(server)
-	scanReply := clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true, RowCount: constantPageRowCount})
-	multiScanReply, mark := clientrpc.BeginOutcome(nil)
 	for method, reply := range map[rpc.Method][]byte{
-		rpc.MethodMultiScan:   clientrpc.EndOutcome(append(multiScanReply, scanReply...), mark, nil),
 		rpc.MethodGet:         buildPage(1),
 		rpc.MethodMutate:      new(row.Result).Append(nil),
-		rpc.MethodCompactScan: scanReply,
+		rpc.MethodCompactScan: clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true, RowCount: constantPageRowCount}),
 	} {
 		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
 	}
@@ -86,7 +83,6 @@ func openWarmOperations(t testing.TB, address string) map[string]func() {
 	table, key := client.Table(testTableName), []byte("0000004000#1700000000")
 	var buffer Buffer
 	var mutation Mutation
-	var keptRow Row
 	failOnError := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -103,32 +99,12 @@ func openWarmOperations(t testing.TB, address string) map[string]func() {
 			failOnError(err)
 		},
 		"scan of 1000 owned rows": func() {
-			for current, err := range table.Scan(ctx, Range{Start: key}, ScanOptions{}) {
-				keptRow = current
-				failOnError(err)
-			}
-		},
-		"scan of 1000 owned values": func() {
-			for current, err := range table.Scan(ctx, Range{Start: key}, ScanOptions{}) {
-				keptRow.Key = current.GetValue("m", "c1")
-				failOnError(err)
-			}
-		},
-		"scan of 1000 rows that are not kept": func() {
-			for current, err := range table.Scan(ctx, Range{Start: key}, ScanOptions{}) {
-				keptRow.Key = append(keptRow.Key[:0], current.GetValue("m", "c1")...)
-				failOnError(err)
-			}
-		},
-		"multi-scan of 1000 rows that are not kept": func() {
-			for current, err := range table.MultiScan(ctx, []Range{{Start: key}}, ScanOptions{}) {
-				keptRow.Key = append(keptRow.Key[:0], current.Key...)
+			for _, err := range table.Scan(ctx, Range{Start: key}, ScanOptions{}) {
 				failOnError(err)
 			}
 		},
 		"scan of 1000 rows": func() {
-			for current, err := range table.WithRowReuse().Scan(ctx, Range{Start: key}, ScanOptions{}) {
-				keptRow.Cells = current.Cells
+			for _, err := range table.WithRowReuse().Scan(ctx, Range{Start: key}, ScanOptions{}) {
 				failOnError(err)
 			}
 		},
@@ -169,10 +145,6 @@ func TestWarmOperationsAllocateNothingPerRow(t *testing.T) {
 	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["get"]), 2.0)
 	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 rows"]), 10.0)
 	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 owned rows"]), 120.0)
-	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 owned values"]), 70.0)
-	// These fail if Scan, MultiScan or their iterators are no longer inlined, or if row_escape.go excludes the compiler.
-	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 rows that are not kept"]), 10.0)
-	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["multi-scan of 1000 rows that are not kept"]), 30.0)
 }
 
 func BenchmarkOperation(b *testing.B) {

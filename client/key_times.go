@@ -41,18 +41,16 @@ type keyTimeScan struct {
 	// options has the remaining Limit.
 	options ScanOptions
 	values  []schema.Value
-	escape  rowEscape
 	yield   func(Row, error) bool
 }
 
 // scanRanges is MultiScan, but reads a single range with Scan, which fetches several regions at once.
 func (s *keyTimeScan) scanRanges(ctx context.Context, ranges []Range, options ScanOptions) iter.Seq2[RangeRow, error] {
+	if len(ranges) > 1 {
+		return s.table.MultiScan(ctx, ranges, options)
+	}
 	return func(yield func(RangeRow, error) bool) {
-		if len(ranges) > 1 {
-			s.table.scanRanges(ctx, ranges, options, s.escape, yield)
-			return
-		}
-		s.table.scanRows(ctx, ranges[0], options, s.escape, func(found Row, err error) bool { return yield(RangeRow{Row: found}, err) })
+		s.table.Scan(ctx, ranges[0], options)(func(found Row, err error) bool { return yield(RangeRow{Row: found}, err) })
 	}
 }
 
@@ -93,7 +91,7 @@ func (s *keyTimeScan) yieldRanges(ctx context.Context, ranges []Range) (mayConti
 }
 
 // scanKeyTimes is Scan with KeyTimes. A skip scan finds the prefixes that have rows in that time, and MultiScan reads their ranges.
-func (t *Table) scanKeyTimes(ctx context.Context, keys Range, options ScanOptions, escape rowEscape, yield func(Row, error) bool) error {
+func (t *Table) scanKeyTimes(ctx context.Context, keys Range, options ScanOptions, yield func(Row, error) bool) error {
 	t, query, err := t.selectKeyTimes(ctx, options.KeyTimes)
 	if err != nil {
 		return err
@@ -103,7 +101,7 @@ func (t *Table) scanKeyTimes(ctx context.Context, keys Range, options ScanOption
 		return err
 	}
 	options.KeyTimes, options.OnEmptyPage = TimeRange{}, nil
-	scan := keyTimeScan{table: t, plan: plan, options: options, values: make([]schema.Value, len(plan.Schema.Columns)), escape: escape, yield: yield}
+	scan := keyTimeScan{table: t, plan: plan, options: options, values: make([]schema.Value, len(plan.Schema.Columns)), yield: yield}
 	if plan.Skip.PartCount == 0 { // The time is the first part.
 		scan.yieldRanges(ctx, []Range{keys.Intersect(Range(plan.Ranges[0]))})
 		return nil

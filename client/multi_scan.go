@@ -32,25 +32,19 @@ type RangeRow struct {
 // range, so Reverse with a Limit of 1 yields the last row of each. Ranges may overlap
 // and be in any order. An error is the last element.
 func (t *Table) MultiScan(ctx context.Context, ranges []Range, options ScanOptions) iter.Seq2[RangeRow, error] {
-	// Callers must be able to inline this method and its result; see newEscapeDetector.
 	return func(yield func(RangeRow, error) bool) {
-		escape := newEscapeDetector(func(probe Row, err error) bool { return yield(RangeRow{Row: probe}, err) })()
-		t.scanRanges(ctx, ranges, options, escape, yield)
-	}
-}
-
-func (t *Table) scanRanges(ctx context.Context, ranges []Range, options ScanOptions, escape rowEscape, yield func(RangeRow, error) bool) {
-	scan := multiScan{table: t, ranges: ranges, options: options, consumer: t.newRowConsumer(escape)}
-	defer scan.consumer.releaseCopier()
-	if err := scan.prepareEntries(); err != nil {
-		yield(RangeRow{}, err)
-		return
-	}
-	index := 0
-	yieldRow := func(stored Row, err error) bool { return yield(RangeRow{stored, index, scan.bufferedBytes}, err) }
-	for ; index < len(ranges); index++ {
-		if !ranges[index].IsEmpty() && !scan.yieldRange(ctx, index, yieldRow) {
+		scan := multiScan{table: t, ranges: ranges, options: options, consumer: t.newRowConsumer()}
+		defer scan.consumer.releaseCopier()
+		if err := scan.prepareEntries(); err != nil {
+			yield(RangeRow{}, err)
 			return
+		}
+		index := 0
+		yieldRow := func(stored Row, err error) bool { return yield(RangeRow{stored, index, scan.bufferedBytes}, err) }
+		for ; index < len(ranges); index++ {
+			if !ranges[index].IsEmpty() && !scan.yieldRange(ctx, index, yieldRow) {
+				return
+			}
 		}
 	}
 }

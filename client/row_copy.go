@@ -10,8 +10,7 @@ import (
 
 // WithRowReuse returns a handle whose Scan, MultiScan and Start methods allocate nothing per
 // row. A row or result is then valid only in the iteration or callback that receives it, and
-// [Row.Clone] keeps it. Use it where no row is kept, the client's CPU limits the rate, and rows
-// go to a callback, an interface or a function value, so that the compiler cannot prove that.
+// [Row.Clone] keeps it. Use it where no row is kept and the client's CPU limits the rate.
 // It is not the default, because a kept row would change without an error; journal/long-scans.md
 // has the gain.
 func (t *Table) WithRowReuse() *Table {
@@ -19,16 +18,6 @@ func (t *Table) WithRowReuse() *Table {
 	copied.reusesRows = true
 	return &copied
 }
-
-// rowEscape says which parts of a row can outlive its iteration, and thus need memory of their own.
-type rowEscape uint8
-
-const (
-	rowEscapesWhole rowEscape = iota
-	// rowEscapesBytes excludes the array of Row.Cells.
-	rowEscapesBytes
-	rowEscapesNothing
-)
 
 // rowConsumer is how one Scan or MultiScan builds the rows for its caller.
 type rowConsumer struct {
@@ -40,17 +29,11 @@ type rowConsumer struct {
 var rowCopiers = sync.Pool{New: func() any { return new(row.Copier) }}
 
 // newRowConsumer returns a consumer whose releaseCopier must be called.
-func (t *Table) newRowConsumer(escape rowEscape) rowConsumer {
-	if t.reusesRows || escape == rowEscapesNothing {
+func (t *Table) newRowConsumer() rowConsumer {
+	if t.reusesRows {
 		return rowConsumer{admitRow: t.admitRow}
 	}
-	return rowConsumer{copier: acquireCopier(escape)}
-}
-
-func acquireCopier(escape rowEscape) *row.Copier {
-	copier := rowCopiers.Get().(*row.Copier)
-	copier.ReusesCells = escape == rowEscapesBytes
-	return copier
+	return rowConsumer{copier: rowCopiers.Get().(*row.Copier)}
 }
 
 func (c rowConsumer) releaseCopier() {
@@ -65,7 +48,7 @@ func copyFirstRow(page []byte) (Row, error) {
 	if len(page) == 0 {
 		return Row{}, nil
 	}
-	consumer := rowConsumer{copier: acquireCopier(rowEscapesWhole)}
+	consumer := rowConsumer{copier: rowCopiers.Get().(*row.Copier)}
 	defer consumer.releaseCopier()
 	var reader row.PageReader
 	reader.Reset(page)

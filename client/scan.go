@@ -68,38 +68,36 @@ func (o *ScanOptions) validateLimit() error {
 // 16 small regions ahead of the caller. An error is the last element.
 //
 // The rows belong to the caller, unless t is from [Table.WithRowReuse]. Adjacent small rows share
-// up to 16 KiB, which a kept row retains and its [Row.Clone] does not. A range statement over the
-// call allocates nothing per row if the compiler can prove that its body keeps no part of one.
+// up to 16 KiB, which a kept row retains and its [Row.Clone] does not.
 func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
-	// Callers must be able to inline this method and its result; see newEscapeDetector.
-	return func(yield func(Row, error) bool) { t.scanRows(ctx, keys, options, newEscapeDetector(yield)(), yield) }
-}
-
-func (t *Table) scanRows(ctx context.Context, keys Range, options ScanOptions, escape rowEscape, yield func(Row, error) bool) {
-	if err := options.validateLimit(); err != nil {
-		yield(Row{}, t.wrapError("scan from", keys.Start, err))
-		return
-	}
-	if keys.IsEmpty() {
-		return
-	}
-	if !options.KeyTimes.IsUnbounded() {
-		if err := t.scanKeyTimes(ctx, keys, options, escape, yield); err != nil {
+	return func(yield func(Row, error) bool) {
+		if err := options.validateLimit(); err != nil {
 			yield(Row{}, t.wrapError("scan from", keys.Start, err))
+			return
 		}
-		return
+		if keys.IsEmpty() {
+			return
+		}
+		if !options.KeyTimes.IsUnbounded() {
+			if err := t.scanKeyTimes(ctx, keys, options, yield); err != nil {
+				yield(Row{}, t.wrapError("scan from", keys.Start, err))
+			}
+			return
+		}
+		pageBytes := firstPageBytes
+		if options.Limit > 0 {
+			pageBytes = largestPageBytes
+		}
+		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
+		ctx := ctx
+		if options.Limit == 0 || options.Limit >= minBulkScanRows {
+			ctx = beginBulkRead(ctx)
+		}
+		first := cursor.fetchPage(ctx)
+		consumer := t.newRowConsumer()
+		defer consumer.releaseCopier()
+		cursor.yieldPages(ctx, &first, consumer, yield)
 	}
-	pageBytes := firstPageBytes
-	if options.Limit > 0 {
-		pageBytes = largestPageBytes
-	}
-	cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
-	if options.Limit == 0 || options.Limit >= minBulkScanRows {
-		ctx = beginBulkRead(ctx)
-	}
-	first, consumer := cursor.fetchPage(ctx), t.newRowConsumer(escape)
-	defer consumer.releaseCopier()
-	cursor.yieldPages(ctx, &first, consumer, yield)
 }
 
 // yieldPages yields first and the rest of the cursor's keys. It reports whether it

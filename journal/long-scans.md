@@ -1,6 +1,6 @@
 # Long scans in the Go client
 
-**Decision.** A scan copies a row only if the compiler cannot prove that the caller's loop keeps no part of it. Copies are made for a block of rows at once, straight from the page.
+**Decision.** A scan copies every row. Copies are made for a block of rows at once, straight from the page.
 
 ## Problem
 

@@ -11,21 +11,15 @@ const MaxCopyBlockBytes = 16 << 10
 // Copier unpacks the rows of pages into memory that it never uses again. No two rows have a byte
 // or a cell in common, but small ones share a block of two allocations.
 type Copier struct {
-	// ReusesCells limits the validity of a row's Cell structures, but not of its bytes, to that of its Copies.
-	// It may change only before the first row and after Reset.
-	ReusesCells bool
-
 	// columns describes layout.
 	layout      []byte
 	columns     []columnBounds
 	copiedCount int
 	// data and cells are the unused rests of the current block. They are replaced together, so no
 	// block references another.
-	data  []byte
-	cells []Cell
-	// reusedCells is the memory of every block's cells if ReusesCells is set.
-	reusedCells []Cell
-	bounds      []recordBounds
+	data   []byte
+	cells  []Cell
+	bounds []recordBounds
 }
 
 // recordBounds has offsets in a Copies, except that cellEnd is an index.
@@ -49,8 +43,7 @@ func (c *Copies) GetRow(index int) (key []byte, cells []Cell) {
 
 // Reset drops the current block.
 func (c *Copier) Reset() {
-	clear(c.reusedCells)
-	c.copiedCount, c.data, c.cells, c.reusedCells = 0, nil, nil, c.reusedCells[:0]
+	c.copiedCount, c.data, c.cells = 0, nil, nil
 }
 
 // CopyRows advances reader by 1 to expectedCount rows. A new block has room for that many rows, or for
@@ -119,15 +112,7 @@ func countCells(data []byte, columnCount int) (cellCount int, err error) {
 // allocateBlock takes the size of one row.
 func (c *Copier) allocateBlock(byteCount, cellCount, maxRowCount int) {
 	rowCount := max(1, min(maxRowCount, MaxCopyBlockBytes/(byteCount+cellCount*int(unsafe.Sizeof(Cell{})))))
-	c.data = make([]byte, rowCount*byteCount)
-	if !c.ReusesCells {
-		c.cells = make([]Cell, rowCount*cellCount)
-		return
-	}
-	if rowCount*cellCount > len(c.reusedCells) {
-		c.reusedCells = slices.Grow(c.reusedCells[:0], rowCount*cellCount)[:rowCount*cellCount]
-	}
-	c.cells = c.reusedCells[:rowCount*cellCount]
+	c.data, c.cells = make([]byte, rowCount*byteCount), make([]Cell, rowCount*cellCount)
 }
 
 // copyRecords unpacks the first records that are valid and fit the block, possibly none.

@@ -31,9 +31,6 @@ func copyPage(copier *row.Copier, page []byte, getExpectedCount func() int) (row
 		}
 		for index := range copies.GetRowCount() {
 			key, cells := copies.GetRow(index)
-			if copier.ReusesCells {
-				cells = slices.Clone(cells)
-			}
 			rows = append(rows, unpackedRow{key, cells})
 		}
 	}
@@ -86,7 +83,7 @@ func TestCopiesMatchTheirRowsAndShareNothing(t *testing.T) {
 				page.AppendRow(&buildDelta(fmt.Append(slices.Clip(key), index), cells).Row)
 			}
 		}
-		copier := row.Copier{ReusesCells: rapid.Bool().Draw(t, "reusesCells")}
+		var copier row.Copier
 		requireCopiesMatchReader(t, &copier, page.GetPage(), func() int { return rapid.IntRange(1, 500).Draw(t, "expectedCount") })
 	})
 }
@@ -101,10 +98,10 @@ func FuzzCopier(f *testing.F) {
 	} {
 		page.AppendRow(&buildDelta([]byte("a"), cells).Row)
 		page.AppendRow(&buildDelta([]byte("b"), cells).Row)
-		f.Add(bytes.Clone(page.GetPage()), uint8(3), false)
+		f.Add(bytes.Clone(page.GetPage()), uint8(3))
 	}
-	f.Fuzz(func(t *testing.T, input []byte, expectedCount uint8, reusesCells bool) {
-		requireCopiesMatchReader(t, &row.Copier{ReusesCells: reusesCells}, input, func() int { return 1 + int(expectedCount) })
+	f.Fuzz(func(t *testing.T, input []byte, expectedCount uint8) {
+		requireCopiesMatchReader(t, new(row.Copier), input, func() int { return 1 + int(expectedCount) })
 	})
 }
 

@@ -240,16 +240,6 @@ var scanMutants = []mutant{
 		"storage/merge", "SeriesMatchModel",
 	},
 	{
-		"scan: escape, a loop that can keep a row gets new cells",
-		"../client/row_escape.go", "return rowEscapesWhole", "return rowEscapesBytes",
-		"../client", "EveryWayToKeepARowIsDetected",
-	},
-	{
-		"scan: escape, a loop that can keep a value gets new bytes",
-		"../client/row_escape.go", "return rowEscapesBytes", "return rowEscapesNothing",
-		"../client", "EveryWayToKeepARowIsDetected",
-	},
-	{
 		"scan: series, it ends at a row with another code",
 		"protocol/columnar/records.go", "maxCount = countEqualElements(codes,", "_ = countEqualElements(codes,",
 		"storage/merge", "SeriesMatchModel",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"unsafe"
@@ -70,6 +71,23 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 			}
 		}
 		return first
+	},
+	"concatenation that returns its operand": func(ctx context.Context, table *Table, options ScanOptions) (first string) {
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
+			if value := current.Cells[0].Value; first == "" {
+				first += unsafe.String(&value[0], len(value))
+			}
+		}
+		return first
+	},
+	"cells copied by reflection": func(ctx context.Context, table *Table, options ScanOptions) string {
+		cells := reflect.ValueOf([]Cell{})
+		for current, err := range table.Scan(ctx, Range{}, options) {
+			panicOnError(err)
+			cells = reflect.AppendSlice(cells, reflect.ValueOf(current.Cells))
+		}
+		return string(cells.Interface().([]Cell)[0].Value)
 	},
 	"global variable": func(ctx context.Context, table *Table, options ScanOptions) string {
 		globalRows = nil
@@ -180,9 +198,9 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 	},
 }
 
-var escapeTestKeys = formatKeys(200, 1)
+var keptRowKeys = formatKeys(200, 1)
 
-var secondHalfKey = []byte(escapeTestKeys[len(escapeTestKeys)/2])
+var secondHalfKey = []byte(keptRowKeys[len(keptRowKeys)/2])
 
 func panicOnError(err error) {
 	if err != nil {
@@ -197,12 +215,12 @@ func scanSecondHalf(ctx context.Context, table *Table, options ScanOptions) {
 	}
 }
 
-func TestEveryWayToKeepARowIsDetected(t *testing.T) {
+func TestRowsStayRightHoweverTheyAreKept(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(keepingLoops)) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
-				cluster.putRows(escapeTestKeys...)
-				require.Equal(t, escapeTestKeys[0], keepingLoops[name](t.Context(), table, ScanOptions{PageRows: 7}))
+				cluster.putRows(keptRowKeys...)
+				require.Equal(t, keptRowKeys[0], keepingLoops[name](t.Context(), table, ScanOptions{PageRows: 7}))
 			})
 		})
 	}
@@ -210,7 +228,7 @@ func TestEveryWayToKeepARowIsDetected(t *testing.T) {
 
 func TestChangingARowThatIsNotKeptChangesNoOther(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
-		cluster.putRows(escapeTestKeys...)
+		cluster.putRows(keptRowKeys...)
 		var keys, values []string
 		for current, err := range table.Scan(t.Context(), Range{}, ScanOptions{PageRows: 7}) {
 			panicOnError(err)
@@ -221,7 +239,7 @@ func TestChangingARowThatIsNotKeptChangesNoOther(t *testing.T) {
 			}
 			*cell = Cell{}
 		}
-		require.Equal(t, escapeTestKeys, keys)
-		require.Equal(t, escapeTestKeys, values)
+		require.Equal(t, keptRowKeys, keys)
+		require.Equal(t, keptRowKeys, values)
 	})
 }
