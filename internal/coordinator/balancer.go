@@ -84,6 +84,8 @@ type balanceStep struct {
 	// serverID counts as executing it, and owns regionIDs afterwards.
 	serverID  uint64
 	regionIDs []uint64
+	// homeID is zero, or the preferred owner after a move.
+	homeID uint64
 	// copyingIDs holds the servers that send or receive files.
 	copyingIDs []uint64
 	execute    func() error
@@ -105,17 +107,23 @@ func (b *balancer) registerSteps(planner *planning.Planner, plan planning.Balanc
 		execute := func() error { return b.executePlannedSplit(split) }
 		addStep(balanceStep{serverID: split.Region.OwnerID, execute: execute, startsPass: split.ByLoad}, split.Region.Route.RegionId)
 	}
-	slotsBySource := map[uint64]chan struct{}{}
-	for _, move := range plan.Moves {
-		if slotsBySource[move.Region.OwnerID] == nil {
-			slotsBySource[move.Region.OwnerID] = make(chan struct{}, maxOutgoingMoveCount)
+	// A move that keeps its replicas waits for no copy: it comes first on its target, and has other slots on its source.
+	for _, keepsReplicas := range []bool{true, false} {
+		slotsBySource, slotCount := map[uint64]chan struct{}{}, maxOutgoingMoveCount
+		if keepsReplicas {
+			slotCount = moveStreamCount // Their flushes are not paced.
 		}
-		slots := slotsBySource[move.Region.OwnerID]
-		addStep(balanceStep{serverID: move.Target.Id, copyingIDs: move.ListCopyingServers(), execute: func() error {
-			slots <- struct{}{}
-			defer func() { <-slots }()
-			return b.transitions.moveToReplicaSet(b.termCtx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
-		}}, move.Region.Route.RegionId)
+		for _, move := range slices.DeleteFunc(slices.Clone(plan.Moves), func(move planning.Move) bool { return move.KeepsReplicas != keepsReplicas }) {
+			if slotsBySource[move.Region.OwnerID] == nil {
+				slotsBySource[move.Region.OwnerID] = make(chan struct{}, slotCount)
+			}
+			slots, request := slotsBySource[move.Region.OwnerID], &pb.MoveRegionRequest{ReplicaServerIds: move.ReplicaIDs, KeepsReplicas: keepsReplicas}
+			addStep(balanceStep{serverID: move.Target.Id, homeID: move.GetHomeID(), copyingIDs: move.ListCopyingServers(), execute: func() error {
+				slots <- struct{}{}
+				defer func() { <-slots }()
+				return b.transitions.executeMove(b.termCtx, move.Region.Route, move.Target.Server, request, move.Reason)
+			}}, move.Region.Route.RegionId)
+		}
 	}
 	for _, pair := range pairs {
 		addStep(balanceStep{serverID: pair.Neighbor.OwnerID, execute: func() error {

@@ -2,6 +2,8 @@ package coordinator_test
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,5 +73,56 @@ func TestLoadThatMovesThroughTheKeysIsSplitRarely(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		require.Contains(t, []uint64{1, 2, 3}, f.getLeaderCounters().SplitCount.Load())
+	})
+}
+
+func TestOverfullSuccessorShedsRegionsUntilTheEvictedServersReturn(t *testing.T) {
+	const serverCount, meanCount = 24, 48
+	runCluster(t, memcluster.Options{ServerCount: serverCount, HasSupervisors: true}, serverCount*meanCount, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		expectedOwners, expectedSets, holders := f.listOwners(), f.listReplicaSets(), f.listFileHolders(f.listRegions()[0])
+		removeLatency := f.injectLatency(latencyFaults["throttle"], holders[1:]...)
+		f.waitUntil("both are evicted", func() bool { return f.countRoutesOf(holders[1])+f.countRoutesOf(holders[2]) == 0 })
+		crashedName := f.listFileHolders(f.listRegions()[2*serverCount])[1] // That is another copyset of the same owner.
+		f.KillServer(crashedName)
+		time.Sleep(6 * time.Second)
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(f.countRegionsByServer()))), meanCount*135/100)
+		moveCount := f.getLeaderCounters().MoveCount.Load()
+		require.Positive(t, moveCount)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, moveCount, f.getLeaderCounters().MoveCount.Load())
+		for _, server := range f.getStatus().Servers {
+			require.Zero(t, server.DisplacedRegionCount, "a stop would wait for the regions of %s", server.Server.Name)
+		}
+		removeLatency()
+		f.StartServer(crashedName)
+		f.waitForOwners(expectedOwners)
+		require.Equal(t, expectedSets, f.listReplicaSets())
+		f.requireRows()
+	})
+}
+
+func TestHotServerIsRelievedWithoutCopiesWhileAHolderIsDown(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5, HasSupervisors: true}, 100, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		expectedSets, holders := f.listReplicaSets(), f.listFileHolders(f.listRegions()[0])
+		var hotKeys [][]byte
+		for index, region := range f.listRegions() {
+			if region.Server == holders[0] {
+				hotKeys = append(hotKeys, formatKey(index*keysPerRegion))
+			}
+		}
+		f.KillServer(holders[1])
+		f.sendGets(15*time.Second, func(number int) []byte { return hotKeys[number%len(hotKeys)] })
+		keptCount, replicaSets := 0, f.listReplicaSets()
+		for index, region := range f.listRegions() {
+			if region.Server == holders[0] && region.RequestRate > 0 {
+				keptCount++
+			} else if slices.Contains(expectedSets[index], region.Route.ServerId) {
+				require.Equal(t, expectedSets[index], replicaSets[index])
+			}
+		}
+		require.Less(t, keptCount, len(hotKeys)/2)
+		f.requireRows()
 	})
 }

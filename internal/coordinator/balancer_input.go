@@ -45,17 +45,19 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) planning.Balan
 			regionID, table := owned.Route.RegionId, snapshot.GetTable(owned.Route.TableId)
 			planner.AddStoredBytes(owned.Manifest)
 			region := &planning.Region{RatedRegion: planning.RatedRegion{Region: owned}, OwnerID: server.Id, HomeID: server.Id, IsPinned: true}
-			if open := sample.getRegion(regionID, owned.Route.Epoch); open.load.windowCount > 0 {
+			open, isExempt := sample.getRegion(regionID, owned.Route.Epoch), b.exemptions.Get(regionID) || table.GetState() != pb.Table_STATE_READY
+			region.MayBeHandedOver = open.RegionReport != nil && !isExempt
+			if open.load.windowCount > 0 {
 				b.describeRegion(region, open, table, now)
 				// The part of a split needs one window, since the load of the whole has lasted.
 				isNew := owned.Route.Cause == pb.RouteCause_ROUTE_CAUSE_SPLIT || owned.Route.Epoch == 1 && open.load.windowCount > 1
 				region.IsFresh = sample.time.Sub(open.firstSeen) < stabilizationDelay
-				region.IsPinned = region.IsFresh && !isNew || b.exemptions.Get(regionID) || table.GetState() != pb.Table_STATE_READY
+				region.IsPinned = region.IsFresh && !isNew || isExempt
 			} else {
 				region.RequestRate, region.PreviousRate = b.requestRates[regionID], b.requestRates[regionID]
 			}
 			if step, isPending := pendingSteps[regionID]; isPending {
-				region.OwnerID, region.HomeID, region.IsPinned = step.serverID, step.serverID, true
+				region.OwnerID, region.HomeID, region.IsPinned, region.MayBeHandedOver = step.serverID, cmp.Or(step.homeID, step.serverID), true, false
 			} else if homeID, isDisplaced := homeIDs[regionID]; isDisplaced {
 				region.HomeID = homeID
 			}

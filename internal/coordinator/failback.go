@@ -11,7 +11,9 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 const (
@@ -38,27 +40,39 @@ func (c clusterView) listDisplacedRegions(server *pb.Server) (regions []metastor
 	return c.limitUnconfirmedReturns(server, regions)
 }
 
+// countReturnable returns how many of its displaced regions server can take within its limit.
+func (c clusterView) countReturnable(server *pb.Server) int {
+	owned, homeCount := c.regionsByOwner[server.Incarnation], len(c.displacedRegions[server.Id])
+	for regionID := range owned {
+		if placement.GetPreferredOwner(c.Regions[regionID].Manifest.ReplicaServerIds) == server.Id {
+			homeCount++
+		}
+	}
+	return max(planning.RaiseToHomeCount(planning.RestLevel.ComputeCount(c.Servers, len(c.Regions)), homeCount)-len(owned), 0)
+}
+
 func (c clusterView) getFailbackTime(serverID uint64) time.Time {
 	const maxDoublingCount = 20
 	doublingCount := min(max(c.restartCounts[serverID]-1, 0), maxDoublingCount)
 	return c.restartTimes[serverID].Add(min(minFailbackDelay<<doublingCount, maxFailbackDelay))
 }
 
-// returnRegions moves the displaced regions of a live server back to it, until none is left.
+// returnRegions moves the displaced regions of a live server back to it, until none is left or it has no room.
 func (b *balancer) returnRegions(ctx context.Context, serverID uint64) error {
 	for {
 		var regions []metastore.Region
 		var delay time.Duration
+		var maxCount int
 		b.tracker.viewCluster(func(c clusterView) {
 			if server := c.Servers[serverID]; server.GetLive() && !c.Settings.BalancerPaused {
-				regions, delay = c.listDisplacedRegions(server), time.Until(c.getFailbackTime(serverID))
+				regions, delay, maxCount = c.listDisplacedRegions(server), time.Until(c.getFailbackTime(serverID)), c.countReturnable(server)
 			}
 		})
-		if len(regions) == 0 {
+		if len(regions) == 0 || maxCount == 0 {
 			return nil
 		}
 		if delay <= 0 {
-			if err := b.returnReadyRegions(ctx, serverID, regions); err != nil {
+			if err := b.returnReadyRegions(ctx, serverID, regions, maxCount); err != nil {
 				return err
 			}
 		}
@@ -68,8 +82,8 @@ func (b *balancer) returnRegions(ctx context.Context, serverID uint64) error {
 	}
 }
 
-// returnReadyRegions moves those of regions whose move copies only the files that the server missed.
-func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regions []metastore.Region) error {
+// returnReadyRegions moves up to maxCount of those regions whose move copies only the files that the server missed.
+func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regions []metastore.Region, maxCount int) error {
 	planner := b.loads.newPlanner()
 	target := planner.Candidates[serverID]
 	if target == nil || !target.IsEligible || b.loads.isUnproven.Get(target.ProcessId) {
@@ -92,7 +106,7 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 	moves.SetLimit(min(max(moveStreamCount, len(isOwner)), maxFailbackStreamCount))
 	for _, region := range regions {
 		route := region.Route
-		if slices.ContainsFunc(region.Manifest.ReplicaServerIds, planner.IsUnreachable) {
+		if maxCount == 0 || slices.ContainsFunc(region.Manifest.ReplicaServerIds, planner.IsUnreachable) {
 			continue
 		}
 		if _, isFetched := samples[route.Incarnation]; !isFetched {
@@ -100,6 +114,7 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 		}
 		// The owner's repair refills an empty disk first.
 		if open := samples[route.Incarnation].getRegion(route.RegionId, route.Epoch); open.RegionReport != nil && open.UnderReplicatedFileCount == 0 {
+			maxCount--
 			moves.Go(func() error {
 				return b.transitions.moveRegion(ctx, planner, region, target.Server, "its preferred owner is back")
 			})

@@ -93,11 +93,9 @@ func (w saturationWindow) advanceWindow(report *pb.SaturationReport) saturationW
 	if elapsed < minLoadWindow {
 		return w
 	}
-	latest := planning.Saturation{
-		ProcessorCount: float64(report.ProcessorCount),
-		IsQueueing: time.Duration(report.QueueDelayMicroseconds)*time.Microsecond > maxQueueDelay ||
-			getCountRate(w.start.RefusalCount, report.RefusalCount, elapsed) > maxRefusalRate,
-	}
+	hasDelay := time.Duration(report.QueueDelayMicroseconds)*time.Microsecond > maxQueueDelay
+	hasRefusals := getCountRate(w.start.RefusalCount, report.RefusalCount, elapsed) > maxRefusalRate
+	latest := planning.Saturation{ProcessorCount: float64(report.ProcessorCount), IsQueueing: hasDelay || hasRefusals, IsDelaying: hasDelay && !hasRefusals}
 	if report.ProcessorCount > 0 {
 		latest.Utilization = getCountRate(w.start.BusyMicroseconds, report.BusyMicroseconds, elapsed) / 1e6 / latest.ProcessorCount
 	}
@@ -108,6 +106,6 @@ func (w saturationWindow) advanceWindow(report *pb.SaturationReport) saturationW
 func (w saturationWindow) getSustained() planning.Saturation {
 	return planning.Saturation{
 		Utilization: min(w.latest.Utilization, w.previous.Utilization), PeakUtilization: max(w.latest.Utilization, w.previous.Utilization),
-		ProcessorCount: w.latest.ProcessorCount, IsQueueing: w.latest.IsQueueing && w.previous.IsQueueing,
+		ProcessorCount: w.latest.ProcessorCount, IsQueueing: w.latest.IsQueueing && w.previous.IsQueueing, IsDelaying: w.latest.IsDelaying && w.previous.IsDelaying,
 	}
 }

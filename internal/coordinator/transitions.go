@@ -67,16 +67,16 @@ func (r *transitionRunner) runTransition(ctx context.Context, started transition
 // moveRegion makes one attempt to move region to target.
 func (r *transitionRunner) moveRegion(ctx context.Context, planner *planning.Planner, region metastore.Region, target *pb.Server, reason string) error {
 	replicaIDs := planner.SelectCopyset(target.Id, region.Manifest.ReplicaServerIds, region.Route.RegionId)
-	return r.moveToReplicaSet(ctx, region.Route, target, replicaIDs, reason)
+	return r.executeMove(ctx, region.Route, target, &pb.MoveRegionRequest{ReplicaServerIds: replicaIDs}, reason)
 }
 
-// moveToReplicaSet makes one attempt to give a region to target, which may be its owner, and
-// its files to replicaIDs.
-func (r *transitionRunner) moveToReplicaSet(ctx context.Context, route *pb.Route, target *pb.Server, replicaIDs []uint64, reason string) error {
+// executeMove makes one attempt to give a region to target, which may be its owner. It sets
+// request.Region and request.TargetServerId.
+func (r *transitionRunner) executeMove(ctx context.Context, route *pb.Route, target *pb.Server, request *pb.MoveRegionRequest, reason string) error {
 	if !target.IsDemoted() && r.tracker.directory.GetServer(target.Id).IsDemoted() {
 		return rpc.Errorf(rpc.CodeUnavailable, "move region %d: %s was evicted after the move was planned", route.RegionId, target.Name)
 	}
-	request := &pb.MoveRegionRequest{Region: newTarget(route), TargetServerId: target.Id, ReplicaServerIds: replicaIDs}
+	request.Region, request.TargetServerId = newTarget(route), target.Id
 	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id}, "to "+target.Name
 	if target.Id == route.ServerId {
 		started, outcome = transition{description: "moving a replica", isReplicaMove: true}, "to other replicas"

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -57,7 +56,8 @@ func (n *incarnation) handOverRegions() (movedCount int, err error) {
 		regions := n.index.Load().sorted
 		targetIDs := n.selectHandoverTargets(regions)
 		_, errs := syncutil.CallEach(regions, handoverStreamCount, func(owned *ownedRegion) (*pb.Empty, error) {
-			return n.handOverToSuccessor(owned, targetIDs[owned])
+			moved := &pb.RegionTarget{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}
+			return n.handOverRegion(n.ctx, moved, targetIDs[owned], 0)
 		})
 		errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 		movedCount += len(regions) - len(errs)
@@ -99,21 +99,22 @@ func (n *incarnation) selectHandoverTargets(regions []*ownedRegion) map[*ownedRe
 	return targetIDs
 }
 
-// handOverToSuccessor moves a region without copying its files. It keeps the preferred owner, so that the
-// region returns after a restart. A successor outside the replica set joins it, as in a recovery.
-func (n *incarnation) handOverToSuccessor(owned *ownedRegion, successorID uint64) (*pb.Empty, error) {
+// handOverRegion moves a region without copying its files. With a preferredOwnerID of zero it keeps the preferred
+// owner, so that the region returns after a restart. A successor outside the replica set joins it, as in a recovery.
+func (n *incarnation) handOverRegion(ctx context.Context, moved *pb.RegionTarget, successorID, preferredOwnerID uint64) (*pb.Empty, error) {
 	s := n.server
 	successor := s.catalog.GetSnapshot().GetServer(successorID)
 	if s.isExcludedAsSuccessor(successor) || !n.log.GetHealth().IsWritable {
-		return nil, errors.New("too few servers are live and active")
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "hand region %d over to server %d: too few servers are live and active", moved.GetRegionId(), successorID)
 	}
-	moved := []*pb.RegionTarget{{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}}
-	s.cancelMoveCopies(moved, true)
-	return s.runTransition(moved, func([]*ownedRegion) error {
-		if err := owned.FlushUnpaced(n.ctx); err != nil {
+	targets := []*pb.RegionTarget{moved}
+	s.cancelMoveCopies(targets, true)
+	return s.runTransition(targets, func(regions []*ownedRegion) error {
+		owned := regions[0]
+		if err := owned.FlushUnpaced(ctx); err != nil {
 			return translateError(err)
 		}
-		return owned.transferOwnership(n.ctx, successor, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
+		return owned.transferOwnership(ctx, successor, cmp.Or(preferredOwnerID, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds)))
 	})
 }
 

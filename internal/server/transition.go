@@ -48,6 +48,9 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 	if err := s.checkLinkToTarget(ctx, target); err != nil {
 		return nil, err
 	}
+	if request.KeepsReplicas {
+		return s.current.Load().handOverRegion(ctx, request.Region, target.Id, placement.GetPreferredOwner(request.ReplicaServerIds))
+	}
 	copyCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	step := &moveCopy{isReplicaMove: target.Id == s.serverID, cancel: cancel, ended: make(chan struct{})}

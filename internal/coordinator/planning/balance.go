@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 const (
@@ -35,6 +37,8 @@ type Region struct {
 	HomeID uint64
 	// IsPinned excludes it from every step. IsFresh excludes it from those that can wait.
 	IsPinned, IsFresh bool
+	// MayBeHandedOver is set if it may move because its owner has too many regions, even while it is pinned as fresh.
+	MayBeHandedOver bool
 	// CanSplit is false after its owner found no split key.
 	CanSplit bool
 	// HasMovingLoad is set if a split would spread no load, as with ascending keys.
@@ -58,7 +62,17 @@ type Move struct {
 	Region     *Region
 	Target     *Candidate
 	ReplicaIDs []uint64
-	Reason     string
+	// KeepsReplicas is set if the move copies no file, and ReplicaIDs are the current ones, with the home first.
+	KeepsReplicas bool
+	Reason        string
+}
+
+// GetHomeID returns the region's home after the move.
+func (m Move) GetHomeID() uint64 {
+	if m.KeepsReplicas {
+		return placement.GetPreferredOwner(m.ReplicaIDs)
+	}
+	return m.Target.Id
 }
 
 // ListCopyingServers returns the servers that receive the files of the region and, if there are any, its owner.
@@ -107,6 +121,8 @@ type balanceServer struct {
 	index int
 	// owned holds its regions, and held the regions of other owners whose replica set includes it.
 	owned, held []*Region
+	// ownedCount includes the planned moves.
+	ownedCount int
 	serverLoad
 	// successors is nil until getSuccessors.
 	successors *successorShares
@@ -123,6 +139,11 @@ func (s *balanceServer) hasBudget(maxMoveCount int) bool {
 // isAvailable reports whether the server may take part in a further step that can wait.
 func (s *balanceServer) isAvailable(maxMoveCount int) bool {
 	return s.PendingStepCount == 0 && !s.IsArriving && s.hasBudget(maxMoveCount)
+}
+
+// holdsFiles reports whether the server, which may be nil, can take region without a copy.
+func (s *balanceServer) holdsFiles(region *Region) bool {
+	return s != nil && slices.Contains(region.Manifest.ReplicaServerIds, s.Id) && placement.HoldsMostBytes(region.Manifest, s.Id)
 }
 
 // mayCopy reports whether the server may send or receive a further region for the disks or the successors.
@@ -163,6 +184,7 @@ func (m *Balancer) PlanPass(planner *Planner, input BalanceInput) BalancePlan {
 	b.countRegions()
 	b.measureLoads()
 	b.planRelief()
+	b.planExcessMoves()
 	b.planSizeSplits()
 	b.planCountMoves()
 	b.planDiskMoves()
@@ -183,6 +205,7 @@ func (b *balancePass) indexRegions() {
 	for _, region := range b.Regions {
 		if owner := b.serversByID[region.OwnerID]; owner != nil {
 			owner.owned, owner.hasNewParts = append(owner.owned, region), owner.hasNewParts || region.IsFresh && !region.IsPinned
+			owner.ownedCount++
 		}
 		for _, serverID := range region.Manifest.ReplicaServerIds {
 			if holder := b.serversByID[serverID]; holder != nil && serverID != region.OwnerID {
@@ -237,17 +260,19 @@ func (b *balancePass) isMovable(region *Region) bool {
 }
 
 func (b *balancePass) addOwnerMove(region *Region, target *balanceServer, reason string) {
-	b.addMove(region, target, b.selectReplicaSet(target, region), reason)
+	b.addMove(Move{Region: region, Target: target.Candidate, ReplicaIDs: b.selectReplicaSet(target, region), Reason: reason})
 }
 
-func (b *balancePass) addMove(region *Region, target *balanceServer, replicaIDs []uint64, reason string) {
+func (b *balancePass) addMove(move Move) {
+	region, target, replicaIDs := move.Region, b.serversByID[move.Target.Id], move.ReplicaIDs
 	source, currentIDs := b.serversByID[region.OwnerID], region.Manifest.ReplicaServerIds
 	b.addSuccession(source, region, currentIDs, -1)
 	b.addSuccession(target, region, replicaIDs, 1)
 	if source != target {
 		b.transferLoad(region, source, target)
 		b.addCount(region, b.serversByID[region.HomeID], -1)
-		b.addCount(region, target, 1)
+		b.addCount(region, b.serversByID[move.GetHomeID()], 1)
+		source.ownedCount, target.ownedCount = source.ownedCount-1, target.ownedCount+1
 		source.moveCount++
 		target.moveCount++
 	}
@@ -261,7 +286,6 @@ func (b *balancePass) addMove(region *Region, target *balanceServer, replicaIDs 
 			server.Disk.addBytes(-int64(region.SizeBytes))
 		}
 	}
-	move := Move{region, target.Candidate, replicaIDs, reason}
 	b.planner.AddCopies(move.ListCopyingServers())
 	b.Moves, b.IsPlanned[region] = append(b.Moves, move), true
 }

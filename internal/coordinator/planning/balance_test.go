@@ -366,3 +366,36 @@ func TestServerThatStaysBusyIsRelievedAfterAMinute(t *testing.T) {
 	require.Positive(t, s.runFor(20*time.Second))
 	require.InDelta(t, 0.79, s.getDemands()[1], 0.03)
 }
+
+func TestServerWhoseHostWithholdsTimeIsRelievedAndLaterFilled(t *testing.T) {
+	runSeeds(t, []int{6, 60}, func(t *testing.T, s *simulation) {
+		s.addTable(1, 50*len(s.servers), 0.6*s.getCapacity(), 0.2)
+		s.withheldShares, s.foreignShare = map[uint64]float64{1: 0.55}, 0.65
+		s.runFor(reliefDuration)
+		require.Less(t, s.getMaxDemand(), 1.0)
+		s.withheldShares = nil
+		s.runUntilRest(2*restPassCount, restPassCount)
+		require.InDelta(t, 50, s.countRegions(0)[0], 8)
+	})
+}
+
+func TestHotServerGivesMostOfItsLoadToTheHoldersOfItsFiles(t *testing.T) {
+	runSeeds(t, []int{60}, func(t *testing.T, s *simulation) {
+		for _, region := range s.addTable(1, 133*len(s.servers), 0.1*s.getCapacity(), 0) {
+			if region.SizeBytes = 500 << 20; region.Route.ServerId == 1 {
+				region.offeredRate *= 5
+			}
+		}
+		s.stopServers(s.servers[s.regions[0].Manifest.ReplicaServerIds[1]-1])
+		var keptCount, moveCount int
+		for range reliefDuration / passInterval {
+			for _, move := range s.runPass().Moves {
+				if moveCount++; move.KeepsReplicas {
+					keptCount++
+				}
+			}
+		}
+		require.Less(t, s.getMaxDemand(), 0.17)
+		require.Greater(t, keptCount, 2*moveCount/3)
+	})
+}

@@ -138,7 +138,7 @@ func (b *balancePass) planDiskMove(source *balanceServer, region *Region) bool {
 	if source.Id != ownerID {
 		source.moveCount++
 	}
-	b.addMove(region, owner, result.ServerIDs, "the disk of "+source.Name+" is fuller than others")
+	b.addMove(Move{Region: region, Target: owner.Candidate, ReplicaIDs: result.ServerIDs, Reason: "the disk of " + source.Name + " is fuller than others"})
 	return true
 }
 

@@ -25,6 +25,8 @@ const (
 	// The estimated excess is at most headroomFactor times the idle share of the cluster. A larger
 	// one would fill the receivers until the next server is saturated.
 	headroomFactor = 2
+	// While at most one server in delayingDivisor queues, one that delays its requests is saturated at any rate and utilization.
+	delayingDivisor = 10
 	// minSustainedShare of the rate of a saturated server must have lasted for two intervals.
 	minSustainedShare = 0.6
 	// The saturation of a server that has given up or received load is outdated for this many report intervals.
@@ -50,8 +52,8 @@ var (
 type Saturation struct {
 	// Utilization is the lower busy fraction of its ProcessorCount processors, and PeakUtilization the higher.
 	Utilization, PeakUtilization, ProcessorCount float64
-	// IsQueueing is set if requests wait long or are refused.
-	IsQueueing bool
+	// IsQueueing is set if requests wait long or are refused, and IsDelaying if they only wait.
+	IsQueueing, IsDelaying bool
 }
 
 // measuredCapacity is the rate that a server served at time, when it was saturated, and its utilization then.
@@ -114,9 +116,12 @@ func (b *balancePass) measureLoads() {
 			server.utilization = max(server.Saturation.PeakUtilization, server.rate*b.coresPerRate/server.Saturation.ProcessorCount)
 		}
 		isLastinglyBusy := b.trackBusyPeriod(server, servedRate/float64(len(b.servers)))
+		isAtCapacity := sustainedRate > getSaturatedFactor(server.Saturation, meanUtilization)*peakMean || isLastinglyBusy
+		// Time that its host withholds lowers both its rate and its utilization. That usually ends, so it is no measure of its capacity.
+		isStarved := !isAtCapacity && server.Saturation.IsDelaying && saturatedCount <= max(1, len(b.servers)/delayingDivisor)
 		// If most servers queue, the cluster lacks capacity, and moves would only take more of it.
 		server.isSaturated = 2*saturatedCount <= len(b.servers) && sustainedRate > max(minExcessRate, minSustainedShare*server.rate) &&
-			(sustainedRate > getSaturatedFactor(server.Saturation, meanUtilization)*peakMean || isLastinglyBusy) && !b.isSaturationOutdated(server)
+			(isAtCapacity || isStarved) && !b.isSaturationOutdated(server)
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
 		if server.isSaturated && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization && !isLastinglyBusy) {
@@ -127,7 +132,9 @@ func (b *balancePass) measureLoads() {
 			server.isHot, server.isSaturated, server.scale = true, atSplit.isSaturated, atSplit.scale
 		}
 		if server.isSaturated {
-			b.capacities[server.Id] = measuredCapacity{max(server.rate, b.splitLoads[server.Id].rate/server.scale), server.Saturation.Utilization, b.Time}
+			if !isStarved {
+				b.capacities[server.Id] = measuredCapacity{max(server.rate, b.splitLoads[server.Id].rate/server.scale), server.Saturation.Utilization, b.Time}
+			}
 			server.rate *= server.scale
 		} else if capacity := b.capacities[server.Id]; b.Time.Sub(capacity.time) > capacityMemory || capacity.isRefutedBy(sustainedRate, server.Saturation) {
 			delete(b.capacities, server.Id)

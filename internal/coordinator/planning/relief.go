@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 	// A region that no server has room for moves only if its target then has this share of the source's load.
 	maxExchangeShare = 0.8
 	// The copy of a region below smallRegionBytes is no reason to prefer a server with its files.
-	smallRegionBytes = 16 << 20
+	smallRegionBytes = 1 << 20
 	// maxPendingStepCount bounds the steps of earlier passes that a receiver may still be executing.
 	maxPendingStepCount = 8
 )
@@ -79,7 +81,7 @@ func (b *balancePass) planIsolation(source *balanceServer, busiest *Region) {
 		}
 		// The server's share of the load is gone, so the others may exceed the mean.
 		if target := b.selectReceiver(source, region, maxExchangeShare*source.rate); target != nil {
-			b.addOwnerMove(region, target, "another region saturates its owner")
+			b.addReliefMove(region, target, "another region saturates its owner")
 		}
 	}
 }
@@ -108,13 +110,33 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 		// A saturated server below the mean leaves all others above it.
 		deficitRate := max(b.meanRate-source.rate, 0) / float64(max(len(b.servers)-1, 1))
 		target := b.selectReceiver(source, region, b.getMaxRate(reliefLimit)+deficitRate)
+		// The reads of a hot server keep its copies at the lowest rate, so a holder takes the region up to a higher limit.
+		if region.SizeBytes > smallRegionBytes && !target.holdsFiles(region) {
+			if holder := b.selectReceiver(source, region, min(b.getMaxRate(evennessLimit), maxExchangeShare*source.rate)); holder.holdsFiles(region) {
+				target = holder
+			}
+		}
 		if target == nil && (!isDivisible(region) || rate < max(2*minPartRate, minSplitShare*source.rate)) {
 			target = b.selectReceiver(source, region, maxExchangeShare*source.rate)
 		}
 		if target != nil {
-			b.addOwnerMove(region, target, "its owner is hot")
+			b.addReliefMove(region, target, "its owner is hot")
 		}
 	}
+}
+
+// addReliefMove copies no file if target has most of them, not even in place of a replica that is down.
+// A region that is to return to another server then keeps that home.
+func (b *balancePass) addReliefMove(region *Region, target *balanceServer, reason string) {
+	if !target.holdsFiles(region) {
+		b.addOwnerMove(region, target, reason)
+		return
+	}
+	replicaIDs := region.Manifest.ReplicaServerIds
+	if region.HomeID == region.OwnerID {
+		replicaIDs = placement.SetPreferredOwner(replicaIDs, target.Id)
+	}
+	b.addMove(Move{Region: region, Target: target.Candidate, ReplicaIDs: replicaIDs, KeepsReplicas: true, Reason: reason})
 }
 
 // isSteady reports whether a step for region would still help when it has ended.
@@ -156,7 +178,7 @@ func (b *balancePass) selectReceiver(source *balanceServer, region *Region, maxR
 	// The share of an idle region keeps all of them from going to one server.
 	getScore := func(server *balanceServer) float64 {
 		score := server.rate + float64(server.moveCount)*max(b.meanRate, minExcessRate)/float64(len(source.owned))/2
-		if !slices.Contains(region.Manifest.ReplicaServerIds, server.Id) {
+		if !server.holdsFiles(region) {
 			if score++; isLarge || rate < minPartRate/2 {
 				score += math.MaxUint32
 			}

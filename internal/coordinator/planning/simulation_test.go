@@ -1,6 +1,7 @@
 package planning_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,6 +31,8 @@ type simulatedRegion struct {
 	planning.Region
 	offeredRate     float64
 	pinnedUntilPass int
+	// homeID is zero unless the region is to return to another server.
+	homeID uint64
 }
 
 // simulation closes the loop around the balancer: it applies each plan, and derives the next reports.
@@ -45,6 +48,8 @@ type simulation struct {
 	isLegacy   bool
 	// foreignShare of each machine's processor time is spent outside its server's process.
 	foreignShare float64
+	// withheldShares holds, by server id, the time that its host withholds. That lowers its capacity and its utilization.
+	withheldShares map[uint64]float64
 
 	balancer             planning.Balancer
 	utilizations         map[uint64][2]float64
@@ -106,7 +111,7 @@ func (s *simulation) getDemands() map[uint64]float64 {
 		if !isOverridden {
 			capacity = serverCapacity
 		}
-		demands[region.Route.ServerId] += region.offeredRate / capacity
+		demands[region.Route.ServerId] += region.offeredRate / capacity / (1 - s.withheldShares[region.Route.ServerId])
 	}
 	return demands
 }
@@ -135,12 +140,14 @@ func (s *simulation) buildInput() (*planning.Planner, planning.BalanceInput) {
 		s.utilizations[server.Id] = windows
 		if !s.isLegacy {
 			server.Saturation = planning.Saturation{Utilization: min(windows[0], windows[1], 1), PeakUtilization: min(max(windows[0], windows[1]), 1), ProcessorCount: 4, IsQueueing: min(windows[0], windows[1]) > 1}
-			server.Saturation.Utilization *= 1 - s.foreignShare
-			server.Saturation.PeakUtilization *= 1 - s.foreignShare
+			server.Saturation.IsDelaying = server.Saturation.IsQueueing
+			server.Saturation.Utilization *= (1 - s.foreignShare) * (1 - s.withheldShares[server.Id])
+			server.Saturation.PeakUtilization *= (1 - s.foreignShare) * (1 - s.withheldShares[server.Id])
 		}
 	}
 	for _, region := range s.regions {
-		region.OwnerID, region.HomeID, region.IsPinned = region.Route.ServerId, region.Route.ServerId, s.passCount < region.pinnedUntilPass
+		region.OwnerID, region.HomeID, region.IsPinned = region.Route.ServerId, cmp.Or(region.homeID, region.Route.ServerId), s.passCount < region.pinnedUntilPass
+		region.MayBeHandedOver = true
 		region.PreviousRate, region.RequestRate = region.RequestRate, s.addNoise(region.offeredRate/max(1, demands[region.OwnerID]))
 		input.Regions = append(input.Regions, &region.Region)
 	}
@@ -160,8 +167,11 @@ func (s *simulation) runPass() planning.BalancePlan {
 	}
 	for _, move := range plan.Moves {
 		region := regionsByID[move.Region.Route.RegionId]
-		require.False(s.t, region.IsPinned)
-		require.Equal(s.t, move.Target.Id, move.ReplicaIDs[0])
+		require.False(s.t, region.IsPinned && move.GetHomeID() != region.HomeID)
+		if region.homeID = move.GetHomeID(); region.homeID == move.Target.Id {
+			region.homeID = 0
+		}
+		require.Equal(s.t, move.GetHomeID(), move.ReplicaIDs[0])
 		s.copyCount += len(slices.DeleteFunc(slices.Clone(move.ReplicaIDs), func(serverID uint64) bool { return slices.Contains(region.Manifest.ReplicaServerIds, serverID) }))
 		if region.Route.ServerId != move.Target.Id {
 			region.Route.ServerId, region.pinnedUntilPass = move.Target.Id, s.passCount+pinnedPassCount

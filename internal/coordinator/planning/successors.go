@@ -162,7 +162,7 @@ func (b *balancePass) planSuccessorMove(owner *balanceServer, crowdedID uint64) 
 		}
 	}
 	if best != nil {
-		b.addMove(best, owner, bestIDs, "too many regions of its owner have one successor")
+		b.addMove(Move{Region: best, Target: owner.Candidate, ReplicaIDs: bestIDs, Reason: "too many regions of its owner have one successor"})
 	}
 	return best != nil
 }

@@ -363,8 +363,11 @@ type MoveRegionRequest struct {
 	TargetServerId uint64                 `protobuf:"varint,2,opt,name=target_server_id,json=targetServerId,proto3" json:"target_server_id,omitempty"`
 	// Replica set after the move; includes target_server_id.
 	ReplicaServerIds []uint64 `protobuf:"varint,3,rep,packed,name=replica_server_ids,json=replicaServerIds,proto3" json:"replica_server_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The owner copies no file and flushes at once, as in a clean stop. The first of replica_server_ids
+	// becomes the preferred owner. Releases up to 0.6.0 ignore this, and make the target the preferred owner.
+	KeepsReplicas bool `protobuf:"varint,4,opt,name=keeps_replicas,json=keepsReplicas,proto3" json:"keeps_replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveRegionRequest) Reset() {
@@ -416,6 +419,13 @@ func (x *MoveRegionRequest) GetReplicaServerIds() []uint64 {
 		return x.ReplicaServerIds
 	}
 	return nil
+}
+
+func (x *MoveRegionRequest) GetKeepsReplicas() bool {
+	if x != nil {
+		return x.KeepsReplicas
+	}
+	return false
 }
 
 // SplitRegionRequest asks the owner to split a region.
@@ -1934,11 +1944,12 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\tfinal_log\x18\x02 \x01(\v2\x15.regiondb.v1.LogStateR\bfinalLog\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x123\n" +
 	"\tmanifests\x18\x04 \x03(\v2\x15.regiondb.v1.ManifestR\tmanifests\x12-\n" +
-	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\x9e\x01\n" +
+	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\xc5\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
-	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\"\x9c\x01\n" +
+	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\x12%\n" +
+	"\x0ekeeps_replicas\x18\x04 \x01(\bR\rkeepsReplicas\"\x9c\x01\n" +
 	"\x12SplitRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12\x1b\n" +
 	"\tsplit_key\x18\x02 \x01(\fR\bsplitKey\x12\x17\n" +
