@@ -31,6 +31,7 @@ func runWithStalledReplicaMoves(t *testing.T, test func(f *fixture, stalled *pb.
 		_, err := f.table.MutateBatch(t.Context(), mutations)
 		require.NoError(t, err)
 		require.NoError(t, f.table.Flush(t.Context()))
+		f.listRegions() // It fetches new reports. The status would reuse one from before the flush.
 		for _, server := range f.getStatus().Servers {
 			usedBytes := int64(server.DiskCapacityBytes - server.DiskFreeBytes)
 			if name := server.Server.Name; name != "server-1" {
