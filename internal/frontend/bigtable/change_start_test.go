@@ -262,7 +262,7 @@ func TestChangeStreamHasAWriteOfAFormerOwnerWithASmallerClockError(t *testing.T)
 		owner, target := f.findOwner("k1"), f.findOwner("k8")
 		require.NotEqual(t, owner, target)
 		for name := range f.Coordinators {
-			f.Fabric.SetLinkDelay(target, name, 20*time.Millisecond, 20*time.Millisecond)
+			f.Fabric.SetLinkDelay(target, name, 8*time.Millisecond, 8*time.Millisecond) // A longer one would evict it.
 		}
 		time.Sleep(time.Minute)
 		f.Fabric.Block(adapterHost, owner)
