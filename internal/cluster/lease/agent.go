@@ -63,9 +63,8 @@ func StartAgent(config AgentConfig) *Agent {
 	config.Shared = cmp.Or(config.Shared, &SharedState{})
 	a := &Agent{
 		config: config, pool: rpc.NewPool(config.Network),
-		grantor: newReplicaGrantor(), timeout: silenceTimeout{grantTime: clock.GetUptime(), tickTime: clock.GetUptime(), peakDelay: assumedPeakDelay},
+		grantor: newReplicaGrantor(), timeout: newSilenceTimeout(clock.GetUptime()),
 	}
-	a.timeout.addTick(a.timeout.grantTime)
 	a.startTicks()
 	return a
 }
@@ -128,8 +127,6 @@ func (a *Agent) runTick() {
 	if a.config.Socket != nil {
 		a.receiveDatagrams()
 	}
-	a.timeout.recordTakeover(a.grantor.takeoverSilence)
-	a.grantor.takeoverSilence = 0
 	now := clock.GetUptime()
 	a.timeout.addTick(now)
 	if a.lessee == nil || len(a.lessee.segments) == 0 {

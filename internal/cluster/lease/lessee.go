@@ -67,6 +67,7 @@ func (a *Agent) StartLessee(incarnation uint64) *Lessee {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.lessee = l
+	a.timeout.recordNewIncarnation(clock.GetUptime())
 	l.renewLease(clock.GetUptime())
 	return l
 }

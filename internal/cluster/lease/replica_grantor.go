@@ -22,8 +22,6 @@ type replicaGrantor struct {
 	sealed   map[uint64]bool
 	// inheritedExpiry bounds the grants of the server's previous process.
 	inheritedExpiry time.Time
-	// takeoverSilence is the longest silence that a lessee of a sealed log has ended in this tick.
-	takeoverSilence time.Duration
 	// accused is sorted.
 	accused     []uint64
 	surrendered syncutil.Broadcast
@@ -90,7 +88,7 @@ func (g *replicaGrantor) handleSurrender(datagram []byte, decoded heartbeat) {
 func (g *replicaGrantor) grantLease(grantee *replicaGrantee, request heartbeat) (isGranted bool) {
 	grantee.receiveTime = clock.GetUptime()
 	if g.sealed[request.incarnation] {
-		g.takeoverSilence, grantee.silence = max(g.takeoverSilence, grantee.silence+tickInterval-getHeartbeatInterval(grantee.timeout)), 0
+		grantee.silence = 0
 		return false
 	}
 	// An earlier grant may be longer.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -156,34 +157,60 @@ func TestTimeoutFollowsTheObservedDelays(t *testing.T) {
 	})
 }
 
-func TestNeedlessTakeoverMakesTheReplicasCautiousForAWhile(t *testing.T) {
-	for stall, expectedTimeout := range map[time.Duration]time.Duration{200 * time.Millisecond: 450 * time.Millisecond, 4 * time.Second: minSilenceTimeout} {
+// replaceIncarnation seals the lease of servers[0], and returns the server's next incarnation.
+func (c *testCluster) replaceIncarnation(servers []testServer) testServer {
+	previous := servers[0]
+	c.sealLease(previous, servers[1:]...)
+	<-previous.WatchEnd()
+	stored := c.servers.GetServer(previous.replica.ServerId)
+	require.NoError(c, c.store.FenceServer(c.Context(), stored.Id, stored.Incarnation))
+	record, err := c.store.RegisterServer(c.Context(), proto.CloneOf(stored))
+	require.NoError(c, err)
+	next := testServer{previous.agent.StartLessee(record.Incarnation), previous.replica}
+	next.SetSegments([]*pb.OpenSegment{newSegment(next, servers[1], servers[2]), newSegment(next, servers[3], servers[4])})
+	return next
+}
+
+func TestHoldDownFollowsOnlyANeedlessFence(t *testing.T) {
+	for _, testCase := range []struct {
+		name                          string
+		stall, delay, expectedTimeout time.Duration
+		isFenced                      bool
+	}{
+		{"a fence for a stall", 200 * time.Millisecond, holdDownPeriod - time.Second, holdDownTimeout, true},
+		{"the end of the hold-down", 200 * time.Millisecond, holdDownPeriod + time.Second, minSilenceTimeout, true},
+		{"a fence for an outage", 4 * time.Second, 30 * time.Second, minSilenceTimeout, true},
+		{"an eviction", 0, 30 * time.Second, minSilenceTimeout, true},
+		{"a stall without a fence", 200 * time.Millisecond, 30 * time.Second, minSilenceTimeout, false},
+	} {
 		runCluster(t, func(c *testCluster) {
 			servers := c.startLogServers()
-			resume := servers[0].stopTicks()
-			time.Sleep(stall)
-			c.sealLease(servers[0], servers[1])
+			server := servers[0]
+			resume := server.stopTicks()
+			time.Sleep(testCase.stall)
 			resume()
-			time.Sleep(holdDownPeriod - time.Second)
-			require.True(c, servers[0].HasEnded())
-			require.InEpsilon(c, expectedTimeout, servers[1].agent.GetSilenceTimeout(), 0.01)
-			time.Sleep(30 * time.Second)
-			require.InEpsilon(c, minSilenceTimeout, servers[1].agent.GetSilenceTimeout(), 0.01)
+			if testCase.isFenced {
+				server = c.replaceIncarnation(servers)
+			}
+			time.Sleep(testCase.delay)
+			c.fabric.Isolate("s")
+			require.InDelta(c, testCase.expectedTimeout, c.waitUntilSuspected(server), float64(2*tickInterval), testCase.name)
 		})
 	}
 }
 
-func TestTakeoverOfAServerThatWasNeverSilentMakesNobodyCautious(t *testing.T) {
+func TestNeedlessFenceDelaysTheFailoverOfNoOtherServer(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		servers := c.startLogServers()
-		c.fabric.Isolate("s") // That lengthens its lease, and so the time until it learns of the seal.
+		resume := servers[0].stopTicks()
 		time.Sleep(200 * time.Millisecond)
-		c.fabric.Heal()
-		time.Sleep(100 * time.Millisecond)
-		c.sealLease(servers[0], servers[1])
-		time.Sleep(time.Second)
-		require.True(c, servers[0].HasEnded())
-		require.InEpsilon(c, minSilenceTimeout, servers[1].agent.GetSilenceTimeout(), 0.01)
+		c.sealLease(servers[0], servers[1:]...)
+		resume()
+		c.replaceIncarnation(servers)
+		time.Sleep(30 * time.Second)
+		c.fabric.Isolate("p1")
+		require.Less(c, c.waitUntilSuspected(servers[1]), detectionBound)
+		require.Less(c, c.expireServer(servers[1])+c.sealLease(servers[1], servers[2], servers[4]), tickInterval)
 	})
 }
 

@@ -39,9 +39,11 @@ const (
 	maxCalmTimeout = 100 * time.Millisecond
 	// decayTickCount gives a peak delay a half-life of 2 s.
 	decayTickCount = 289
-	// assumedPeakDelay applies to a new process, and for holdDownPeriod after a needless takeover:
-	// one of a server that was silent for less than maxStallDuration.
+	// assumedPeakDelay applies to a new process.
 	assumedPeakDelay = 100 * time.Millisecond
+	// holdDownTimeout is the least timeout of a server for holdDownPeriod after a needless fence: one
+	// for a silence below maxStallDuration. A takeover costs about as much as a stall, and stalls come in series.
+	holdDownTimeout  = 450 * time.Millisecond
 	holdDownPeriod   = 2 * time.Minute
 	maxStallDuration = time.Second
 	// takeoverTimeout is the least timeout of a successor for takeoverPeriod. Its load is then at a peak,
@@ -69,17 +71,30 @@ type silenceTimeout struct {
 	duration time.Duration
 	// grantTime is the send time of the latest heartbeat that any replica has answered.
 	grantTime time.Duration
-	tickTime  time.Duration
-	peakDelay time.Duration
+	// grantedTimeout is the announced timeout when that answer arrived.
+	grantedTimeout time.Duration
+	// stallEndTime is the end of the last silence between that timeout and maxStallDuration.
+	stallEndTime time.Duration
+	tickTime     time.Duration
+	peakDelay    time.Duration
 	// holdDownTime is what remains of holdDownPeriod.
 	holdDownTime time.Duration
 	// takeoverTime is what remains of takeoverPeriod.
 	takeoverTime time.Duration
 }
 
-// getAnnouncedTimeout returns the timeout that the replicas apply. That of a takeover changes neither
-// the lease nor this server's own accusations, so it delays the failover of no other server.
+func newSilenceTimeout(now time.Duration) silenceTimeout {
+	t := silenceTimeout{grantTime: now, grantedTimeout: maxSilenceTimeout, stallEndTime: never, tickTime: now, peakDelay: assumedPeakDelay}
+	t.addTick(now)
+	return t
+}
+
+// getAnnouncedTimeout returns the timeout that the replicas apply. A hold-down or a takeover changes
+// neither the lease nor this server's own accusations, so it delays the failover of no other server.
 func (t *silenceTimeout) getAnnouncedTimeout() time.Duration {
+	if t.holdDownTime > 0 {
+		return max(t.duration, holdDownTimeout)
+	}
 	if t.takeoverTime > 0 {
 		return max(t.duration, takeoverTimeout)
 	}
@@ -87,13 +102,19 @@ func (t *silenceTimeout) getAnnouncedTimeout() time.Duration {
 }
 
 func (t *silenceTimeout) recordGrant(sendTime time.Duration) {
-	t.grantTime = max(t.grantTime, sendTime)
+	silence := sendTime - t.grantTime
+	if silence <= 0 {
+		return
+	}
+	if silence >= t.grantedTimeout && silence < maxStallDuration {
+		t.stallEndTime = sendTime
+	}
+	t.grantTime, t.grantedTimeout = sendTime, t.getAnnouncedTimeout()
 }
 
-// recordTakeover takes the silence of a server whose log this one stores, and that has returned
-// to find it sealed. A takeover costs about as much as a stall, and stalls come in series.
-func (t *silenceTimeout) recordTakeover(silence time.Duration) {
-	if silence >= minSilenceTimeout && silence < maxStallDuration {
+// recordNewIncarnation starts the hold-down if a stall has just ended the previous incarnation.
+func (t *silenceTimeout) recordNewIncarnation(now time.Duration) {
+	if t.recordGrant(now); now-t.stallEndTime < maxStallDuration {
 		t.holdDownTime = holdDownPeriod
 	}
 }
@@ -102,11 +123,9 @@ func (t *silenceTimeout) addTick(now time.Duration) {
 	// A grant is late from a tick after the next heartbeat. A stall can also fall between two.
 	delay := max(now-t.grantTime-getHeartbeatInterval(t.duration), now-t.tickTime) - tickInterval
 	delay, t.tickTime = min(delay, (maxSilenceTimeout-minSilenceTimeout)/delayFactor), now
-	if t.holdDownTime > 0 {
-		delay, t.holdDownTime = max(delay, assumedPeakDelay), t.holdDownTime-tickInterval
-	}
 	t.peakDelay = max(t.peakDelay-t.peakDelay/decayTickCount, delay)
-	t.duration, t.takeoverTime = minSilenceTimeout+delayFactor*t.peakDelay, max(t.takeoverTime-tickInterval, 0)
+	t.duration = minSilenceTimeout + delayFactor*t.peakDelay
+	t.holdDownTime, t.takeoverTime = max(t.holdDownTime-tickInterval, 0), max(t.takeoverTime-tickInterval, 0)
 }
 
 // getLease exceeds the timeout under noise, because a segment needs its slowest replica. Up to
