@@ -23,25 +23,13 @@ type RecoveryPlan struct {
 	AbsentHolderIDs []uint64
 }
 
-// PlanRecovery chooses new owners for the regions of a dead incarnation: first for those
-// that have no choice of holders, and otherwise the busiest first.
+// PlanRecovery chooses new owners for the regions of a dead incarnation, the busiest first.
 func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) RecoveryPlan {
 	previousOwners := map[uint64]*pb.Route{}
 	for _, region := range previous.NewRegions {
 		previousOwners[region.Route.RegionId] = region.Route
 	}
 	slices.SortStableFunc(regions, func(a, b RatedRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
-	var constrained, others []RatedRegion
-	for _, region := range regions {
-		var buffer [placement.ReplicaCount]*pb.Server
-		if len(p.appendEligibleServers(buffer[:0], region.Manifest.ReplicaServerIds)) < placement.ReplicaCount-1 {
-			constrained = append(constrained, region)
-		} else {
-			others = append(others, region)
-		}
-	}
-	regions = slices.Concat(constrained, others)
-	maxRegionCount := placement.ComputeSuccessorLimit(p.regionCount, len(p.Eligible))
 	plan := RecoveryPlan{AddedLoads: map[uint64]Load{}}
 	for _, region := range regions {
 		manifest, absentHolderIDs := removeLostFiles(region.Manifest, p.servers)
@@ -49,7 +37,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 			plan.AbsentHolderIDs = append(plan.AbsentHolderIDs, absentHolderIDs...)
 			continue
 		}
-		owner := p.selectRecoveryOwner(region, manifest, previousOwners[region.Route.RegionId], maxRegionCount)
+		owner := p.selectRecoveryOwner(region, manifest, previousOwners[region.Route.RegionId])
 		if owner == nil {
 			continue
 		}
@@ -77,11 +65,11 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 //
 //  1. The owner in the previous plan, which may have replayed the region already. planned may be nil.
 //  2. The region's own server, if it has restarted and is eligible.
-//  3. The server with the standby, if it has fewer than maxRegionCount regions. That is the reported
+//  3. The server with the standby, whatever its load: any other would replay the log. That is the reported
 //     server if it is still eligible, and otherwise the successor among the holders of most of the files.
 //  4. The choice of SelectOwner.
 //  5. The least loaded candidate that is not eligible, if possible one without a failed disk, and then one that is not impaired.
-func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest, planned *pb.Route, maxRegionCount int) *Candidate {
+func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest, planned *pb.Route) *Candidate {
 	route := region.Route
 	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
@@ -94,7 +82,7 @@ func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest,
 		holderIDs := slices.DeleteFunc(slices.Clone(manifest.ReplicaServerIds), func(serverID uint64) bool { return !placement.HoldsMostBytes(manifest, serverID) })
 		successor = p.Candidates[p.selectSuccessor(route.RegionId, p.servers[route.ServerId], holderIDs)]
 	}
-	if successor != nil && successor.RegionCount < maxRegionCount {
+	if successor != nil {
 		return successor
 	}
 	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {
