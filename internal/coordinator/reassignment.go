@@ -138,7 +138,7 @@ func (r *reassignment) updatePlan() {
 	r.activationRevision = queryCluster(r.recovery.tracker, func(c clusterView) int64 { return c.Activations[r.incarnation].Revision })
 	regions := r.recovery.sampler.listRatedRegions(r.incarnation)
 	planner := r.recovery.loads.newPlanner(r.probes.listSilentOwners()...)
-	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.recovery.tracker, clusterView.isRestarting) {
+	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.recovery.tracker, func(c clusterView) bool { return c.isRestarting(planner.Candidates) }) {
 		// The regions stay out of the plan while their own server is down.
 		regions = slices.DeleteFunc(regions, func(region planning.RatedRegion) bool { return planner.IsUnreachable(region.Route.ServerId) })
 	}
@@ -160,16 +160,19 @@ func (r *reassignment) updatePlan() {
 	}
 }
 
-// isRestarting reports whether the cluster appears to be starting again after
-// an outage. The first servers to return would otherwise receive all regions.
-func (c clusterView) isRestarting() bool {
-	restartCount := 0
-	for _, restartTime := range c.restartTimes {
-		if time.Since(restartTime) < restartWindow {
+// isRestarting reports whether the cluster appears to be starting again after an outage. The first servers to
+// return would otherwise receive all regions. They would not if most of candidates have kept running, as at a rack's return.
+func (c clusterView) isRestarting(candidates map[uint64]*planning.Candidate) bool {
+	var restartCount, runningCount int
+	for serverID := range candidates {
+		switch elapsed := time.Since(c.restartTimes[serverID]); {
+		case elapsed < restartWindow:
 			restartCount++
+		case elapsed >= maxRestartWait:
+			runningCount++
 		}
 	}
-	return restartCount >= min(placement.ReplicaCount, len(c.liveIncarnations))
+	return restartCount >= min(placement.ReplicaCount, len(c.liveIncarnations)) && 2*runningCount <= len(candidates)
 }
 
 // assignRegions commits the plan for the owners that have replied, unless one of them has been
