@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -27,8 +29,11 @@ const (
 	// feedFlushDelay keeps the flush for a new feed away from the requests that have
 	// waited for a takeover.
 	feedFlushDelay = 400 * time.Millisecond
-	// restartFlushDelay defers it while a replica is down or the region is to return to its preferred
-	// owner, if mayBeRestarting. After a restart the file would be copied, and the standby replaced.
+	// An urgent flush waits for urgentFlushDelay instead, and urgentFlushCount of them run at once.
+	// See journal/overlapping-failures.md.
+	urgentFlushDelay, urgentFlushCount = 100 * time.Millisecond, 2
+	// restartFlushDelay defers the others while a replica is down or the region is to return to its
+	// preferred owner. After a restart the file would be copied, and the standby replaced.
 	restartFlushDelay = 5 * time.Second
 	// replacementDelay is how long a usable standby stays after another server has become the successor.
 	// That one has just returned, and is busy with its own regions, or may fail again.
@@ -43,8 +48,8 @@ const (
 // standbyFeeder keeps a standby of each region of an incarnation on the region's
 // successor, with one call per successor and interval.
 type standbyFeeder struct {
-	owner        *incarnation
-	flushSignals chan struct{}
+	owner                       *incarnation
+	flushSignals, updateSignals chan struct{}
 
 	// mutex guards links and the standbyFeed of each region.
 	mutex sync.Mutex
@@ -81,13 +86,20 @@ func (f standbyFeed) isReplacementDue() bool {
 	return !f.supersededTime.IsZero() && time.Since(f.supersededTime) >= replacementDelay
 }
 
+func (f standbyFeed) needsFlush() bool { return f.Feed != nil && f.GetState() == region.FeedNeedsFlush }
+
+// isFlushUrgent reports whether the region has no standby while a further failure is likely.
+func (f standbyFeed) isFlushUrgent(servers []*pb.Server) bool {
+	return f.needsFlush() && !mayBeRestarting(servers)
+}
+
 func (f standbyFeed) isFlushDue(servers []*pb.Server) bool {
-	return f.isReplacementDue() || f.Feed != nil && f.GetState() == region.FeedNeedsFlush && time.Since(f.startTime) >= feedFlushDelay &&
-		(time.Since(f.deferralTime) >= restartFlushDelay || !mayBeRestarting(servers))
+	return f.isReplacementDue() || f.isFlushUrgent(servers) ||
+		f.needsFlush() && time.Since(f.startTime) >= feedFlushDelay && time.Since(f.deferralTime) >= restartFlushDelay
 }
 
 func newStandbyFeeder(owner *incarnation) *standbyFeeder {
-	return &standbyFeeder{owner: owner, flushSignals: make(chan struct{}, 1), links: map[uint64]successorLink{}}
+	return &standbyFeeder{owner: owner, flushSignals: make(chan struct{}, 1), updateSignals: make(chan struct{}, 1), links: map[uint64]successorLink{}}
 }
 
 // isExcludedAsSuccessor accepts a nil server.
@@ -204,7 +216,16 @@ func (f *standbyFeeder) getStandbyServerID(owned *ownedRegion) uint64 {
 
 func (f *standbyFeeder) runUpdates() {
 	n := f.owner
-	for clock.WaitForSignal(n.ctx, n.server.engine.WatchFeeds(), feedInterval) {
+	for serversChanged := n.server.directory.WatchServers(); ; {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.server.engine.WatchFeeds():
+		case <-serversChanged:
+		case <-f.updateSignals:
+		case <-time.After(feedInterval):
+		}
+		serversChanged = n.server.directory.WatchServers()
 		feedsBySuccessor := map[uint64][]*region.Feed{}
 		for _, owned := range n.index.Load().sorted {
 			if feed := f.reconcileFeed(owned); feed.Feed != nil {
@@ -282,7 +303,7 @@ func (l *openingLimit) admitUpdate(update *pb.StandbyUpdate) bool {
 	return isAdmitted
 }
 
-// runFlushes flushes the regions whose feed needs it, one at a time.
+// runFlushes flushes the regions whose feed needs it.
 func (f *standbyFeeder) runFlushes() {
 	for n := f.owner; ; {
 		select {
@@ -290,16 +311,40 @@ func (f *standbyFeeder) runFlushes() {
 			return
 		case <-f.flushSignals:
 		}
-		// A pass can take seconds, so each region is assessed just before its flush.
-		for _, owned := range n.index.Load().sorted {
-			if feed := f.reconcileFeed(owned); feed.isFlushDue(n.server.directory.ListServers()) && n.log.GetHealth().IsWritable {
-				f.replaceSupersededFeed(owned)
-				if owned.Flush(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) || n.server.background.AcquireStep(n.ctx) != nil {
-					return
-				}
-			}
+		if clock.Sleep(n.ctx, urgentFlushDelay) && f.flushDueRegions() > 0 {
+			syncutil.SendSignal(f.updateSignals)
 		}
 	}
+}
+
+// flushDueRegions returns the number of flushes that it has attempted. One that is not urgent is paced, and runs alone.
+func (f *standbyFeeder) flushDueRegions() (flushCount int) {
+	n := f.owner
+	var flushes errgroup.Group
+	flushes.SetLimit(urgentFlushCount)
+	defer func() { _ = flushes.Wait() }()
+	flushRegion := func(flush func(context.Context) error) {
+		if flush(n.ctx) != nil {
+			clock.Sleep(n.ctx, feedInterval) // The next pass repeats it.
+		}
+	}
+	// A pass can take seconds, so each region is assessed just before its flush.
+	for _, owned := range n.index.Load().sorted {
+		feed, servers := f.reconcileFeed(owned), n.server.directory.ListServers()
+		if !feed.isFlushDue(servers) || !n.log.GetHealth().IsWritable {
+			continue
+		}
+		if flushCount++; feed.isFlushUrgent(servers) {
+			flushes.Go(func() error { flushRegion(owned.FlushUnpaced); return nil })
+		} else {
+			f.replaceSupersededFeed(owned)
+			flushRegion(owned.Flush)
+		}
+		if n.server.background.AcquireStep(n.ctx) != nil {
+			break
+		}
+	}
+	return flushCount
 }
 
 // countFollowedRegions returns the number of open regions that have a standby.

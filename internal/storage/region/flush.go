@@ -18,7 +18,7 @@ import (
 // Flush returns when every earlier write is in a committed file.
 func (r *Region) Flush(ctx context.Context) error { return r.flushMemtables(ctx, true) }
 
-// FlushUnpaced is Flush without the background budget, for a server that is waiting to stop.
+// FlushUnpaced is Flush without the background budget, for a stop or a standby that is waiting for it.
 func (r *Region) FlushUnpaced(ctx context.Context) error { return r.flushMemtables(ctx, false) }
 
 func (r *Region) flushMemtables(ctx context.Context, isPaced bool) error {

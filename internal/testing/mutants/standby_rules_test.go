@@ -20,8 +20,28 @@ var standbyMutants = []mutant{
 	},
 	{
 		"the flush for a standby awaits a restart only after a single failure",
-		"server/standby_feeds.go", " || !mayBeRestarting(servers)", "",
+		"server/standby_feeds.go", " || f.isFlushUrgent(servers) ||", " ||",
 		"coordinator", "SecondFailureRebuildsStandbysWithoutAwaitingARestart",
+	},
+	{
+		"a standby that an eviction has ended is replaced at once",
+		"server/standby_feeds.go", "= 100 * time.Millisecond, 2", "= feedFlushDelay, 1",
+		"coordinator", "RackFailureSoonAfterAnEvictionFindsEveryStandby",
+	},
+	{
+		"a recovery awaits restarts only if most servers have restarted",
+		"coordinator/reassignment.go", "2*runningCount <= len(candidates)", "runningCount >= 0",
+		"coordinator", "ReturnOfARackDelaysNoRecovery",
+	},
+	{
+		"a needless fence starts a hold-down",
+		"cluster/lease/timing.go", "if t.holdDownTime > 0 {", "if false {",
+		"cluster/lease", "HoldDownFollowsOnlyANeedlessFence",
+	},
+	{
+		"no other fence starts a hold-down",
+		"cluster/lease/timing.go", "silence >= t.grantedTimeout && silence < maxStallDuration", "true",
+		"cluster/lease", "HoldDownFollowsOnlyANeedlessFence",
 	},
 	{
 		"a clean stop respects the limit of a successor",

@@ -1,0 +1,109 @@
+package coordinator_test
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+// Racks d, e and f have no coordinator.
+var sixRacks = strings.Fields("a b c d e f")
+
+// isolateServers cuts names off from all other nodes. The client still reaches them.
+func (f *fixture) isolateServers(names ...string) {
+	others := slices.Concat(slices.Collect(maps.Keys(f.Servers)), slices.Collect(maps.Keys(f.Coordinators)))
+	f.Fabric.Partition(names, slices.DeleteFunc(others, func(name string) bool { return slices.Contains(names, name) }))
+}
+
+// startReads keeps the background budget of every server in force.
+func (f *fixture) startReads() (stopReads func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var readers sync.WaitGroup
+	readers.Go(func() {
+		for index := 0; clock.Sleep(ctx, 2*time.Millisecond); index += keysPerRegion {
+			readers.Go(func() {
+				_, err := f.table.Get(f.t.Context(), formatKey(index%f.keyCount), nil)
+				assert.NoError(f.t, err)
+			})
+		}
+	})
+	return func() {
+		cancel()
+		readers.Wait()
+	}
+}
+
+func TestRackFailureSoonAfterAnEvictionFindsEveryStandby(t *testing.T) {
+	replays := newReplayCounter()
+	runCluster(t, memcluster.Options{ServerCount: 12, Racks: sixRacks, Logger: slog.New(replays)}, 12*24, func(t *testing.T, f *fixture) {
+		f.Fabric.SetDelay(time.Millisecond, 1500*time.Microsecond)
+		f.writeFilesAndLog()
+		defer f.startWrites()()
+		defer f.startReads()()
+		time.Sleep(3 * time.Second)
+		defer f.injectLatency(latencyFaults["throttle"], "server-3")()
+		for f.getLeaderCounters().FenceCount.Load() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(500 * time.Millisecond)
+		f.isolateServers(f.ListRackServers("d")...)
+		defer f.Fabric.Heal()
+		time.Sleep(time.Second)
+		f.requireRows()
+		require.EqualValues(t, 3, f.getLeaderCounters().FenceCount.Load())
+		require.Zero(t, replays.count.Load())
+	})
+}
+
+func TestRecoveryPromotesTheStandbysOfACrowdedSuccessor(t *testing.T) {
+	const serverCount, regionCount = 6, 6 * 60
+	replays := newReplayCounter()
+	runCluster(t, memcluster.Options{ServerCount: serverCount, HasSupervisors: true, Logger: slog.New(replays)}, regionCount, func(t *testing.T, f *fixture) {
+		f.pauseBalancer()
+		limit := placement.ComputeSuccessorLimit(regionCount, serverCount-1)
+		ownedCount := f.countRoutesOf("server-1")
+		for _, region := range f.listRegions() {
+			if region.Server != "server-1" && region.Server != "server-2" && ownedCount < limit {
+				require.NoError(t, f.table.MoveRegion(t.Context(), region.Route.StartKey, "server-1"))
+				ownedCount++
+			}
+		}
+		f.writeFilesAndLog()
+		time.Sleep(3 * time.Second)
+		f.killOwner("server-2")
+		require.Zero(t, replays.count.Load())
+		require.Greater(t, f.countRoutesOf("server-1"), limit)
+	})
+}
+
+func TestReturnOfARackDelaysNoRecovery(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 9, Racks: sixRacks[:3], HasSupervisors: true}, 27, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		time.Sleep(15 * time.Second)
+		for _, name := range f.ListRackServers("c") {
+			f.KillServer(name)
+		}
+		time.Sleep(5 * time.Second)
+		for _, name := range f.ListRackServers("c") {
+			f.SpawnServer(name)
+		}
+		for _, name := range f.ListRackServers("c") {
+			require.NoError(t, f.AwaitServer(name))
+		}
+		startTime := time.Now()
+		require.Positive(t, f.killOwner("server-1"))
+		require.Less(t, time.Since(startTime), 700*time.Millisecond)
+	})
+}
