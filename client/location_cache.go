@@ -33,7 +33,7 @@ type cachedTable struct {
 	// version is a catalog version all of whose changes are in the loaded ranges.
 	// A redirect that lacks some changes adds newer routes without advancing it.
 	version   int64
-	locations catalog.RangeMap[catalog.Location]
+	locations catalog.Locations
 }
 
 type cachedServer struct {
@@ -100,7 +100,7 @@ func (c *locationCache) unshareTables() map[string]cachedTable {
 func (c *locationCache) addTable(name string, update *pb.RouteUpdate) {
 	for tableID := range update.Routes {
 		if c.tables[name].id != tableID {
-			c.unshareTables()[name] = cachedTable{tableID, update.Version, catalog.RangeMap[catalog.Location]{}}
+			c.unshareTables()[name] = cachedTable{tableID, update.Version, catalog.Locations{}}
 		}
 	}
 }
@@ -111,6 +111,12 @@ func (c *locationCache) evictTable(name string) { delete(c.unshareTables(), name
 // If the sender knows no such table and its catalog is not older than the
 // cache, the table is evicted, and its next use looks the name up again.
 func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompleteDelta bool) error {
+	return c.updateTableWith(catalog.Locations.Update, name, update, isCompleteDelta)
+}
+
+func (c *locationCache) updateTableWith(
+	updateLocations func(catalog.Locations, []byte) (catalog.Locations, error), name string, update *pb.RouteUpdate, isCompleteDelta bool,
+) error {
 	table := c.tables[name]
 	packed, found := update.Routes[table.id]
 	if !found {
@@ -119,15 +125,26 @@ func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompl
 		}
 		return nil
 	}
-	locations, err := catalog.UpdateLocations(&table.locations, packed)
+	locations, err := updateLocations(table.locations, packed)
 	if err != nil {
 		return err
 	}
-	table.locations = *locations
+	table.locations = locations
 	if isCompleteDelta {
 		table.version = max(table.version, update.Version)
 	}
 	c.unshareTables()[name] = table
+	return nil
+}
+
+// mergeDeferredRoutes completes applyPoll.
+func (c *locationCache) mergeDeferredRoutes() error {
+	for name, table := range c.tables {
+		if table.locations.HasDeferred() {
+			table.locations = table.locations.MergeDeferred()
+			c.unshareTables()[name] = table
+		}
+	}
 	return nil
 }
 

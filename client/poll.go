@@ -52,6 +52,8 @@ type poller struct {
 	hasExpiredStall atomic.Bool
 	// isPollingUnprobed is set during a pollUnprobedServer.
 	isPollingUnprobed atomic.Bool
+	// isAnswered is set while the poll in progress has its answer, and waits for dueTimer or startPoll to end it.
+	isAnswered atomic.Bool
 	// stalled signals a stalled request.
 	stalled chan struct{}
 	// reporter is nil, or the server whose answer to the last poll had a change of the servers. The
@@ -61,12 +63,14 @@ type poller struct {
 	mutex sync.Mutex
 	// cancelPoll is nil unless a poll is in progress.
 	cancelPoll context.CancelFunc
+	// needsSuccessor makes the end of an answered poll start the next.
+	needsSuccessor bool
 }
 
 func (p *poller) initialize(r *router) {
 	p.router, p.stalled = r, make(chan struct{}, 1)
 	p.stallTimeout.Store(int64(silenceTimeout))
-	p.dueTimer = time.AfterFunc(drawFirstPollDelay(), func() { p.isDue.Store(true) })
+	p.dueTimer = time.AfterFunc(drawFirstPollDelay(), p.markDue)
 }
 
 // waitUntilStopped follows the end of the router's context.
@@ -95,6 +99,10 @@ func (p *poller) recordStall(suspect *rpc.Client) {
 func (p *poller) startPoll() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isAnswered.Load() {
+		p.needsSuccessor = true
+		p.cancelPoll()
+	}
 	if p.cancelPoll != nil || p.router.ctx.Err() != nil {
 		return
 	}
@@ -122,6 +130,27 @@ func (p *poller) endPoll() {
 	}
 }
 
+// deferPollEnd leaves the rest of an answered poll's work until its renewal is due: all clients
+// have that answer at the same instant. It reports false if a request still waits for new routes.
+func (p *poller) deferPollEnd(ctx context.Context) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if ctx.Err() != nil || p.isAnswered.Swap(true) {
+		return false
+	}
+	p.dueTimer.Reset(drawRenewalDelay())
+	return p.waiterCount.Load() == 0 // A later waiter sees isAnswered.
+}
+
+// markDue runs when dueTimer expires.
+func (p *poller) markDue() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isDue.Store(true); p.isAnswered.Load() {
+		p.cancelPoll()
+	}
+}
+
 func (p *poller) runPoll(ctx context.Context, request *pb.PollRoutesRequest) {
 	renewalDelay, startTime := drawRenewalDelay(), time.Now()
 	if err := p.pollUntilAnswered(ctx, request); errors.Is(err, errNoPollServer) {
@@ -132,10 +161,16 @@ func (p *poller) runPoll(ctx context.Context, request *pb.PollRoutesRequest) {
 		renewalDelay = 0 // Unlike a failover, a timeout does not end the polls of all clients at once.
 	}
 	p.mutex.Lock()
-	p.cancelPoll = nil
-	p.dueTimer.Reset(renewalDelay)
+	needsSuccessor := p.needsSuccessor
+	p.cancelPoll, p.needsSuccessor = nil, false
+	if !p.isAnswered.Swap(false) {
+		p.dueTimer.Reset(renewalDelay)
+	}
 	p.mutex.Unlock()
-	_ = p.router.updateCache(func(*locationCache) error { return nil })
+	_ = p.router.updateCache((*locationCache).mergeDeferredRoutes)
+	if needsSuccessor {
+		p.startPoll()
+	}
 }
 
 // pollUntilAnswered returns errNoPollServer only while no request waits.
@@ -188,8 +223,10 @@ func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, moveCou
 		if err == nil {
 			err = p.applyUpdate(request, update)
 		}
-		answers <- pollAnswer{sender, update.GetHasServerDelta() && len(update.Servers) > 0, err}
-		cancel()
+		answer := pollAnswer{sender, update.GetHasServerDelta() && len(update.Servers) > 0, err}
+		if answers <- answer; err != nil || !answer.hasServerChange || !p.deferPollEnd(ctx) {
+			cancel()
+		}
 	}
 	poll := clientrpc.PollRoutes.Send(connection, request, func(update *pb.RouteUpdate, err error) { receiveAnswer(connection, update, err) })
 	watch := p.watchServer(connection, request, func(watcher *rpc.Client, update *pb.RouteUpdate) {
@@ -310,7 +347,7 @@ func (c *locationCache) applyPoll(request *pb.PollRoutesRequest, update *pb.Rout
 	c.updateServers(update, true, pool)
 	for name, table := range c.tables {
 		if since, found := request.SinceVersions[table.id]; found {
-			if err := c.updateTable(name, update, since <= table.version); err != nil {
+			if err := c.updateTableWith(catalog.Locations.DeferUpdate, name, update, since <= table.version); err != nil {
 				return err
 			}
 		}

@@ -57,7 +57,7 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, watc
 			interval = 2 * catalog.StandingPollDuration
 		}
 		waitStart := time.Now()
-		if !clock.WaitForSignal(ctx, p.stalled, interval) {
+		if !clock.WaitForSignal(ctx, p.stalled, interval) || p.isAnswered.Load() {
 			break
 		}
 		if !wasStalled && p.waiterCount.Load() == 0 && !p.hasExpiredStall.Load() && time.Since(waitStart) < interval {

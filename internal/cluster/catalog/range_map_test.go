@@ -113,7 +113,7 @@ func BenchmarkUpdate(b *testing.B) {
 
 // BenchmarkFailoverUpdate moves the regions of one server, in a map that the processor has not cached.
 func BenchmarkFailoverUpdate(b *testing.B) {
-	for _, size := range []struct{ routeCount, serverCount int }{{8000, 60}, {4000, 6}} {
+	for _, size := range []struct{ routeCount, serverCount int }{{8000, 60}, {4000, 6}, {532, 4}} {
 		b.Run(fmt.Sprint(size.serverCount, " servers"), func(b *testing.B) {
 			var all, moved []Entry[assignment]
 			for index := range size.routeCount {
@@ -124,13 +124,13 @@ func BenchmarkFailoverUpdate(b *testing.B) {
 				}
 			}
 			load, delta := packLocations(slices.Values(all)), packLocations(slices.Values(moved))
-			rangeMaps := make([]*RangeMap[Location], 1000)
+			rangeMaps := make([]Locations, 1000)
 			for index := range rangeMaps {
-				rangeMaps[index], _ = UpdateLocations(&RangeMap[Location]{}, load)
+				rangeMaps[index], _ = Locations{}.Update(load)
 			}
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
-				_, err := UpdateLocations(rangeMaps[index%len(rangeMaps)], delta)
+				_, err := rangeMaps[index%len(rangeMaps)].DeferUpdate(delta)
 				require.NoError(b, err)
 			}
 		})
