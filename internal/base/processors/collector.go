@@ -17,6 +17,13 @@ const (
 	minCollectionCount = 8
 )
 
+// ReserveHeadroom lets even a small heap be collected ahead of the runtime, until release is called. A short burst
+// of allocations then starts no collection. The reserved memory is never touched, but as much more garbage is resident.
+func ReserveHeadroom() (release func()) {
+	ballast := make([]byte, minHeadroomBytes)
+	return func() { runtime.KeepAlive(ballast) }
+}
+
 // IsCollectionDue reports whether to call CollectGarbage ahead of the runtime, which would take a
 // share of the processors that the load needs, and have requests assist it. See journal/dense-servers.md.
 func IsCollectionDue() bool {

@@ -61,6 +61,7 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 	// A recovery is over before the count could follow its load, and on one processor
 	// each of its steps would wait behind etcd's syncs and the collector.
 	const minProcessorCount = 4
+	defer processors.ReserveHeadroom()()
 	go processors.FollowLoad(ctx, func() int { return minProcessorCount })
 	process, err := f.newProcess(f.raftListen)
 	if err != nil {
