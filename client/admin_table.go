@@ -223,7 +223,12 @@ func (t *Table) Describe(ctx context.Context) (TableInfo, error) {
 // DescribeLastKnown is [Table.Describe] that, like reads and writes, also works while the
 // coordinators are late or have no majority. It may then miss the latest changes.
 func (t *Table) DescribeLastKnown(ctx context.Context) (TableInfo, error) {
-	return t.describeTable(ctx, &pb.ListTablesRequest{LastKnownTable: t.name})
+	if len(t.client.router.cache.Load().servers) == 0 { // Only a server with a region can answer alone, and no seed may have one.
+		if _, err := t.client.Table(clientrpc.SystemTableName).findRoute(ctx, nil); err != nil {
+			return TableInfo{}, fmt.Errorf("list tables: %w", err)
+		}
+	}
+	return t.describeTable(ctx, &pb.ListTablesRequest{LastKnownTable: t.name, KnowsServers: true})
 }
 
 func (t *Table) describeTable(ctx context.Context, request *pb.ListTablesRequest) (TableInfo, error) {

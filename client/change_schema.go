@@ -22,7 +22,7 @@ func (extensions) DescribeForRange(ctx context.Context, t *Table, keys Range) (T
 		minVersion = max(minVersion, probed.end.schemaVersion)
 	}
 	for { // Each lookup starts at a random server, and fails once ctx has ended.
-		response, err := callLookup(ctx, t.client, clientrpc.ListTables, &pb.ListTablesRequest{LastKnownTable: t.name})
+		response, err := callLookup(ctx, t.client, clientrpc.ListTables, &pb.ListTablesRequest{LastKnownTable: t.name, KnowsServers: true})
 		index := slices.IndexFunc(response.GetTables(), func(table *pb.Table) bool { return table.Name == t.name })
 		if err == nil && index < 0 {
 			err = ErrTableNotFound

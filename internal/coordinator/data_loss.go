@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -120,8 +121,8 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 	if err != nil {
 		return stored, err
 	}
-	if cause := a.tracker.describeHiddenDisks(); cause != "" && proposal.Declaration.AcceptDataLoss && !isRepeated {
-		return stored, rpc.Errorf(rpc.CodeInvalid, "nothing was changed, because %s", cause)
+	if cause := a.tracker.describeHiddenDisks(); cause != nil && proposal.Declaration.AcceptDataLoss && !isRepeated {
+		return stored, rpc.Errorf(rpc.CodeInvalid, "nothing was changed, because %s", strings.Join(cause, "; "))
 	}
 	if err := noderpc.CheckDeclaration(declaration, proposal); err != nil && !isRepeated {
 		return stored, err

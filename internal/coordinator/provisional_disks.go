@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -110,34 +109,40 @@ func (r *statusReporter) awaitsFormerDisks(ctx context.Context, servers []*pb.Se
 
 // newProvisionalBlocker returns the zero value if no live server is provisional.
 func (t *tracker) newProvisionalBlocker() (current blocker) {
-	var causes []string
 	for _, server := range listProvisionalServers(t.directory.ListServers()) {
 		current.serverIDs = append(current.serverIDs, server.Id)
-		if path := server.FindUnmountedDirectory(); path != "" && len(causes) == 0 {
-			causes = append(causes, fmt.Sprintf("; %s on %s is no longer on a mount of its own", path, server.Name))
-		}
-	}
-	if cause := t.describeHiddenDisks(); cause != "" {
-		causes = append(causes, "; "+cause)
 	}
 	if current.lackingIDs = current.serverIDs; len(current.serverIDs) > 0 {
 		current.description = "no region and no write goes to " + t.describeServers(current.serverIDs) +
-			", whose disks differ from the former ones: check --data-dir, --journal-dir and the mounts" + strings.Join(causes, "")
+			", whose disks differ from the former ones: check --data-dir, --journal-dir and the mounts"
 	}
 	return current
 }
 
-// describeHiddenDisks returns "" unless enough servers for every copy of a write have returned to earlier
-// directories. The writes are then in their later ones, which an accepted loss would give up.
-func (t *tracker) describeHiddenDisks() string {
+// listDiskRemedies returns the first blockers of a status. That shows only the start of each, so names and paths come last.
+func (t *tracker) listDiskRemedies() []string {
+	remedies := t.describeHiddenDisks()
+	for _, server := range listProvisionalServers(t.directory.ListServers()) {
+		if path := server.FindUnmountedDirectory(); path != "" {
+			return append(remedies, fmt.Sprintf("a directory is no longer on a mount like its last one, so mount its disk, and declare it gone only if that was replaced: %s has %s", server.Name, path))
+		}
+	}
+	return remedies
+}
+
+// describeHiddenDisks returns a cause and its remedy if enough servers for every copy of a write have returned to
+// earlier directories. The writes are then in their later ones, which an accepted loss would give up.
+func (t *tracker) describeHiddenDisks() []string {
 	returned := slices.DeleteFunc(listProvisionalServers(t.directory.ListServers()), func(server *pb.Server) bool { return !server.HasEarlierDisks() })
 	if placement.CountMachines(returned, (*pb.Server).GetLive) < placement.ReplicaCount {
-		return ""
+		return nil
 	}
 	var serverIDs []uint64
 	for _, server := range returned {
 		serverIDs = append(serverIDs, server.Id)
 	}
-	return t.describeServers(serverIDs) + " have returned to earlier directories, and their last writes are in the later ones, which a mount may hide: " +
-		"start them on those or, if those are lost, delete the identity.json beside each log/ and restart them"
+	return []string{
+		"servers have returned to earlier directories, and their last writes are in the later ones, which a mount may hide: " + t.describeServers(serverIDs),
+		"start them on the later directories or, if those are lost, delete the identity.json beside each log/ and restart them",
+	}
 }

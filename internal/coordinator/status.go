@@ -170,6 +170,7 @@ func (r *statusReporter) addBlockers(ctx context.Context, status *pb.ClusterStat
 		}
 	}
 	slices.Sort(status.Blockers)
+	status.Blockers = append(r.tracker.listDiskRemedies(), status.Blockers...)
 	r.addProposal(ctx, status, blockers)
 }
 

@@ -2,7 +2,6 @@ package coordinator_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -66,8 +65,8 @@ func TestOnlyAMissingMountKeepsAnEmptyDirectoryProvisional(t *testing.T) {
 // requireUnmounted checks that the cluster serves without the server, and that a rolling restart ends there.
 func (f *fixture) requireUnmounted(name, path string) {
 	time.Sleep(time.Minute)
-	require.ErrorContains(f.t, f.Servers[name].CheckHealth(), path+" is not mounted")
-	require.Contains(f.t, strings.Join(f.getStatus().Blockers, "\n"), path+" on "+name+" is no longer on a mount")
+	require.ErrorContains(f.t, f.Servers[name].CheckHealth(), path+" is no longer on a mount")
+	require.Contains(f.t, health.ShortenText(f.getStatus().Blockers[0]), "mount its disk, and declare it gone only if that was replaced: "+name+" has "+path)
 	require.ErrorContains(f.t, health.CheckStop(f.getStatus(), "server-2"), "live servers would remain on 2 machines")
 	f.requireProposal(false, name)
 	f.requireRows()
@@ -91,7 +90,8 @@ func TestReturnToEarlierDirectoriesAcceptsNoLossOfTheLaterOnes(t *testing.T) {
 				require.Zero(t, d.startServers(0, originalDirectories))
 				time.Sleep(10 * time.Second)
 				require.Nil(t, d.getStatus().Proposal)
-				require.Contains(t, strings.Join(d.getStatus().Blockers, "\n"), "have returned to earlier directories")
+				require.Contains(t, health.ShortenText(d.getStatus().Blockers[0]), "have returned to earlier directories")
+				require.Contains(t, health.ShortenText(d.getStatus().Blockers[1]), "delete the identity.json beside each log/ and restart them")
 				require.ErrorContains(t, d.declareGone(true, d.names...), "have returned to earlier directories")
 				d.stopServers(false)
 				if !areLaterLost {

@@ -126,3 +126,31 @@ func TestClientWithoutARightIsRefusedAfterItsCachedOwnerHasLostAllRegions(t *tes
 		}
 	})
 }
+
+func TestSeedWithoutARegionDescribesATable(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		const seedName = "server-4"
+		require.NotEqual(t, seedName, f.findOwner("a"))
+		describeWithNewClient := func() {
+			config := f.GetClientConfig()
+			config.Seeds, config.Timeout = []string{seedName + memcluster.ClientPort}, 2*time.Second
+			opened, err := client.Open(config)
+			require.NoError(t, err)
+			defer opened.Close()
+			_, err = opened.Table(tableName).DescribeLastKnown(t.Context())
+			require.NoError(t, err)
+		}
+		for name := range f.Servers {
+			f.DelayLinks(name, coordinatorNames, 40*time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		describeWithNewClient()
+		_, err := clientrpc.ListTables.Call(t.Context(), f.connectToServer(seedName), &pb.ListTablesRequest{LastKnownTable: tableName})
+		require.NoError(t, err, "a client of release 0.6.0 may know no other server")
+		for _, name := range coordinatorNames {
+			f.KillCoordinator(name)
+		}
+		time.Sleep(5 * time.Second)
+		describeWithNewClient()
+	})
+}

@@ -210,7 +210,7 @@ func (s *Server) CheckHealth() error {
 	case current.lease.HasLapsed():
 		return errLeaseLapsed
 	case unmountedPath != "":
-		return fmt.Errorf("the disk of %s is not mounted", unmountedPath)
+		return fmt.Errorf("%s is no longer on a mount like its last one: mount its disk or, if that was replaced, declare this server gone", unmountedPath)
 	case !s.clusterTime.HasTime():
 		return errors.New("no coordinator has sent cluster time yet")
 	case !health.IsWritable:

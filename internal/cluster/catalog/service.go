@@ -137,7 +137,7 @@ func (s *Service) listTables(ctx context.Context, request *pb.ListTablesRequest)
 	if err := s.checkCertificate(ctx); err != nil {
 		return nil, err
 	}
-	snapshot, err := s.selectListedSnapshot(ctx, request.GetLastKnownTable())
+	snapshot, err := s.selectListedSnapshot(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -147,10 +147,10 @@ func (s *Service) listTables(ctx context.Context, request *pb.ListTablesRequest)
 }
 
 // selectListedSnapshot returns the current snapshot. For a table that the caller may read, a leased
-// one suffices if the coordinators are late. A server without one sends the caller to another.
-func (s *Service) selectListedSnapshot(ctx context.Context, lastKnownTable string) (*Snapshot, error) {
+// one suffices if the coordinators are late. A server without one sends the caller to another, if that knows any.
+func (s *Service) selectListedSnapshot(ctx context.Context, request *pb.ListTablesRequest) (*Snapshot, error) {
 	hasTable := func(snapshot *Snapshot) bool {
-		table := snapshot.GetTableByName(lastKnownTable)
+		table := snapshot.GetTableByName(request.GetLastKnownTable())
 		return isReady(table) && s.checkReadRight(ctx, table) == nil
 	}
 	if !hasTable(s.config.Replica.GetSnapshot()) {
@@ -164,9 +164,9 @@ func (s *Service) selectListedSnapshot(ctx context.Context, lastKnownTable strin
 		}
 	}
 	switch snapshot, isLeased := s.config.GetLeasedSnapshot(); {
-	case !isLeased:
+	case !isLeased && request.GetKnowsServers():
 		return nil, errLateCoordinators
-	case hasTable(snapshot):
+	case isLeased && hasTable(snapshot):
 		return snapshot, nil
 	default:
 		return s.getCurrentSnapshot(ctx)

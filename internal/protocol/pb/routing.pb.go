@@ -348,8 +348,10 @@ type ListTablesRequest struct {
 	// If set, a server that has this table may answer from its last known
 	// catalog while the coordinators have no majority.
 	LastKnownTable string `protobuf:"bytes,1,opt,name=last_known_table,json=lastKnownTable,proto3" json:"last_known_table,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller has the list of servers, so one that cannot answer from its catalog may refuse instead of waiting.
+	KnowsServers  bool `protobuf:"varint,2,opt,name=knows_servers,json=knowsServers,proto3" json:"knows_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTablesRequest) Reset() {
@@ -387,6 +389,13 @@ func (x *ListTablesRequest) GetLastKnownTable() string {
 		return x.LastKnownTable
 	}
 	return ""
+}
+
+func (x *ListTablesRequest) GetKnowsServers() bool {
+	if x != nil {
+		return x.KnowsServers
+	}
+	return false
 }
 
 type ListTablesResponse struct {
@@ -579,9 +588,10 @@ const file_regiondb_v1_routing_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x1a9\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"b\n" +
 	"\x11ListTablesRequest\x12(\n" +
-	"\x10last_known_table\x18\x01 \x01(\tR\x0elastKnownTable\"@\n" +
+	"\x10last_known_table\x18\x01 \x01(\tR\x0elastKnownTable\x12#\n" +
+	"\rknows_servers\x18\x02 \x01(\bR\fknowsServers\"@\n" +
 	"\x12ListTablesResponse\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.regiondb.v1.TableR\x06tables\"k\n" +
 	"\vExplanation\x12(\n" +

@@ -15,7 +15,7 @@ var historyMutants = []mutant{
 	},
 	{
 		"no loss of hidden directories is accepted",
-		"coordinator/data_loss.go", `cause != "" && proposal`, "false && proposal",
+		"coordinator/data_loss.go", "cause != nil && proposal", "false && proposal",
 		"coordinator", "ReturnToEarlierDirectories",
 	},
 	{
