@@ -12,7 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var globalRows []Row
+var (
+	globalRows  []Row
+	emptyPrefix string
+)
 
 // keepingLoops return the key or the value of the first row, which they read after its page has been overwritten.
 var keepingLoops = map[string]func(ctx context.Context, table *Table, options ScanOptions) string{
@@ -73,12 +76,13 @@ var keepingLoops = map[string]func(ctx context.Context, table *Table, options Sc
 		return first
 	},
 	"concatenation that returns its operand": func(ctx context.Context, table *Table, options ScanOptions) (first string) {
-		for current, err := range table.Scan(ctx, Range{}, options) {
+		scanSecondHalf(ctx, table, options)
+		for current, err := range table.Scan(ctx, Range{}, ScanOptions{Limit: 1}) {
 			panicOnError(err)
-			if value := current.Cells[0].Value; first == "" {
-				first += unsafe.String(&value[0], len(value))
-			}
+			value := current.Cells[0].Value
+			first = emptyPrefix + unsafe.String(&value[0], len(value))
 		}
+		scanSecondHalf(ctx, table, options)
 		return first
 	},
 	"cells copied by reflection": func(ctx context.Context, table *Table, options ScanOptions) string {
