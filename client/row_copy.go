@@ -21,8 +21,8 @@ func (t *Table) WithRowReuse() *Table {
 
 // rowConsumer is how one Scan or MultiScan builds the rows for its caller.
 type rowConsumer struct {
-	// copier is nil if the rows alias their page. Only those have an admitRow.
-	copier   *row.Copier
+	copier *row.Copier
+	// admitRow is set only if the copier ReusesBlock.
 	admitRow rowAdmission
 }
 
@@ -30,25 +30,22 @@ var rowCopiers = sync.Pool{New: func() any { return new(row.Copier) }}
 
 // newRowConsumer returns a consumer whose releaseCopier must be called.
 func (t *Table) newRowConsumer() rowConsumer {
-	if t.reusesRows {
-		return rowConsumer{admitRow: t.admitRow}
-	}
-	return rowConsumer{copier: rowCopiers.Get().(*row.Copier)}
+	copier := rowCopiers.Get().(*row.Copier)
+	copier.ReusesBlock = t.reusesRows
+	return rowConsumer{copier, t.admitRow}
 }
 
 func (c rowConsumer) releaseCopier() {
-	if c.copier != nil {
-		c.copier.Reset()
-		rowCopiers.Put(c.copier)
-	}
+	c.copier.Reset()
+	rowCopiers.Put(c.copier)
 }
 
 // copyFirstRow is Buffer.decodeFirstRow into memory of the row's own.
-func copyFirstRow(page []byte) (Row, error) {
+func (t *Table) copyFirstRow(page []byte) (Row, error) {
 	if len(page) == 0 {
 		return Row{}, nil
 	}
-	consumer := rowConsumer{copier: rowCopiers.Get().(*row.Copier)}
+	consumer := t.newRowConsumer()
 	defer consumer.releaseCopier()
 	var reader row.PageReader
 	reader.Reset(page)
