@@ -24,6 +24,24 @@ var (
 //	=SUM(A1)  ->  '=SUM(A1)
 //	\xff      ->  '"\xff"    also empty, padded and already escaped values
 func EscapeField(value string) string {
+	if isOrdinaryWord(value) {
+		return value
+	}
+	return escapeAnyField(value)
+}
+
+// isOrdinaryWord is a fast test for most fields that need no escape: visible ASCII without a comma,
+// semicolon or apostrophe, that starts no formula.
+func isOrdinaryWord(value string) bool {
+	for index := range len(value) {
+		if character := value[index]; character <= ' ' || character > '~' || character == ',' || character == ';' || character == '\'' {
+			return false
+		}
+	}
+	return value != "" && strings.IndexByte(formulaPrefixes, value[0]) < 0
+}
+
+func escapeAnyField(value string) string {
 	switch {
 	case value == "" || !isPlainText(value) || strings.TrimSpace(value) != value || unescapeField(value) != value ||
 		(strings.ContainsAny(value, ",;\t\n") && embeddedFormulaPattern.MatchString(value)):

@@ -32,10 +32,15 @@ func listColumns(ctx context.Context, scanner tableScanner, keys client.Range) (
 	}
 	var name []byte
 	nameBytes := 0
+	var recentNames [64][]byte // Most cells have the name of the previous row's cell at their index.
 	scanner.visitRow = func(next client.Row) error {
 		for index := range next.Cells {
 			name = appendColumnName(name[:0], &next.Cells[index])
-			if !names[string(name)] {
+			recentName := &recentNames[index%len(recentNames)]
+			if bytes.Equal(name, *recentName) {
+				continue
+			}
+			if *recentName = append((*recentName)[:0], name...); !names[string(name)] {
 				names[string(name)], nameBytes = true, nameBytes+len(EscapeField(string(name)))
 			}
 		}
@@ -81,7 +86,7 @@ func (e *exporter) exportCSV(output io.Writer) error {
 		indexes[name], header, isAggregate = len(header), append(header, escaped), append(isAggregate, aggregators[family] != client.AggregatorNone || e.binaryNames[name])
 	}
 	newEncoder := func() *csvEncoder {
-		encoder := &csvEncoder{output: output, indexes: indexes, isAggregate: isAggregate, header: csvHeader{names: parseNames(header)}, record: make([]string, len(header))}
+		encoder := &csvEncoder{output: output, names: names, indexes: indexes, isAggregate: isAggregate, header: csvHeader{names: parseNames(header)}, record: make([]string, len(header))}
 		encoder.writer = csv.NewWriter(&encoder.text)
 		if e.Format == FormatTSV {
 			encoder.writer.Comma = '\t'
@@ -99,7 +104,9 @@ func (e *exporter) exportCSV(output io.Writer) error {
 
 // csvEncoder collects the parts of a row into one record.
 type csvEncoder struct {
-	output  io.Writer
+	output io.Writer
+	// names are those of the fields after the key, and indexes has the field of each.
+	names   []string
 	indexes map[string]int
 	// isAggregate marks the fields that are always escaped, because import refuses text for them.
 	isAggregate []bool
@@ -135,11 +142,13 @@ func (w *csvEncoder) encodeRow(part client.Row) error {
 		w.finishRecord()
 		w.key, w.record[0], w.recordBytes = append(w.key[:0], part.Key...), EscapeField(string(part.Key)), 0
 	}
+	index := 0
 	for cellIndex := range part.Cells {
 		cell := &part.Cells[cellIndex]
 		w.name = appendColumnName(w.name[:0], cell)
-		index, found := w.indexes[string(w.name)]
-		if !found {
+		if index < len(w.names) && w.names[index] == string(w.name) { // Most cells follow the previous one's field.
+			index++
+		} else if index = w.indexes[string(w.name)]; index == 0 {
 			return fmt.Errorf("column %.64q was created during the export; run it again, export JSON Lines, or select with --column", w.name)
 		}
 		if w.isAggregate[index] {
