@@ -183,7 +183,7 @@ func (a *asyncCall) deliverRow(operationName string, page []byte, err error) {
 	case a.table.reusesRows:
 		result, err = a.buffer.decodeFirstRow(page, nil)
 	default:
-		result, err = a.table.copyFirstRow(page)
+		result, err = copyFirstRow(page)
 	}
 	a.onRow(result, a.table.wrapError(operationName, a.target.Key, err))
 }

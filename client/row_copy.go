@@ -21,8 +21,8 @@ func (t *Table) WithRowReuse() *Table {
 
 // rowConsumer is how one Scan or MultiScan builds the rows for its caller.
 type rowConsumer struct {
-	copier *row.Copier
-	// admitRow is set only if the copier ReusesBlock.
+	// copier is nil if the rows alias their page. Only those have an admitRow.
+	copier   *row.Copier
 	admitRow rowAdmission
 }
 
@@ -30,22 +30,25 @@ var rowCopiers = sync.Pool{New: func() any { return new(row.Copier) }}
 
 // newRowConsumer returns a consumer whose releaseCopier must be called.
 func (t *Table) newRowConsumer() rowConsumer {
-	copier := rowCopiers.Get().(*row.Copier)
-	copier.ReusesBlock = t.reusesRows
-	return rowConsumer{copier, t.admitRow}
+	if t.reusesRows {
+		return rowConsumer{admitRow: t.admitRow}
+	}
+	return rowConsumer{copier: rowCopiers.Get().(*row.Copier)}
 }
 
 func (c rowConsumer) releaseCopier() {
-	c.copier.Reset()
-	rowCopiers.Put(c.copier)
+	if c.copier != nil {
+		c.copier.Reset()
+		rowCopiers.Put(c.copier)
+	}
 }
 
 // copyFirstRow is Buffer.decodeFirstRow into memory of the row's own.
-func (t *Table) copyFirstRow(page []byte) (Row, error) {
+func copyFirstRow(page []byte) (Row, error) {
 	if len(page) == 0 {
 		return Row{}, nil
 	}
-	consumer := t.newRowConsumer()
+	consumer := rowConsumer{copier: rowCopiers.Get().(*row.Copier)}
 	defer consumer.releaseCopier()
 	var reader row.PageReader
 	reader.Reset(page)

@@ -146,28 +146,24 @@ type scanPage struct {
 	// isCompact is set if rows had at most half of their size on the wire.
 	isCompact bool
 	// maxRowCount cuts a page that was requested before the scan neared its limit.
-	maxRowCount  int
-	yieldedCount int
-	onEmptyPage  func(boundary []byte) error
-	isLast       bool
-	err          error
+	maxRowCount int
+	onEmptyPage func(boundary []byte) error
+	isLast      bool
+	err         error
 }
 
 // yieldRows consumes the page and reports whether the scan may continue.
 func (p *scanPage) yieldRows(consumer rowConsumer, yield func(Row, error) bool) bool {
 	defer pageBuffers.Put(p.buffer)
 	var reader row.PageReader
-	reader.ResetWithGrids(p.rows, &p.buffer.series)
+	reader.ResetWithSeries(p.rows, &p.buffer.series)
 	mayContinue, err := true, p.err
-	for hasRows := true; hasRows && mayContinue && err == nil && p.yieldedCount < p.maxRowCount; {
-		if consumer.copier.ReusesBlock && !reader.IsAtGrid() {
-			mayContinue, err = p.yieldRecordsInPlace(&reader, consumer.admitRow, yield)
-			hasRows = reader.IsAtGrid()
-			continue
-		}
-		var copies row.Copies
-		copies, err = consumer.copier.CopyRows(&reader, max(1, min(p.maxRowCount, p.trailer.RowCount)-p.yieldedCount))
-		hasRows, mayContinue, p.yieldedCount = copies.GetRowCount() > 0, yieldCopies(&copies, yield), p.yieldedCount+copies.GetRowCount()
+	switch {
+	case err != nil:
+	case consumer.copier == nil:
+		mayContinue, err = p.yieldReusedRows(&reader, consumer.admitRow, yield)
+	default:
+		mayContinue, err = p.yieldCopiedRows(&reader, consumer.copier, yield)
 	}
 	if !mayContinue {
 		return false
@@ -182,9 +178,8 @@ func (p *scanPage) yieldRows(consumer rowConsumer, yield func(Row, error) bool) 
 	return err == nil
 }
 
-// yieldRecordsInPlace yields rows that alias the page, up to the next grid.
-func (p *scanPage) yieldRecordsInPlace(reader *row.PageReader, admitRow rowAdmission, yield func(Row, error) bool) (mayContinue bool, err error) {
-	for buffer := p.buffer; p.yieldedCount < p.maxRowCount && reader.Next(); p.yieldedCount++ {
+func (p *scanPage) yieldReusedRows(reader *row.PageReader, admitRow rowAdmission, yield func(Row, error) bool) (mayContinue bool, err error) {
+	for buffer := p.buffer; p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
 		if admitRow != nil {
 			if buffer.cells, err = admitRow.reserveCells(&reader.Row, buffer.cells); err != nil {
 				break
@@ -200,13 +195,20 @@ func (p *scanPage) yieldRecordsInPlace(reader *row.PageReader, admitRow rowAdmis
 	return true, err
 }
 
-func yieldCopies(copies *row.Copies, yield func(Row, error) bool) (mayContinue bool) {
-	for index := range copies.GetRowCount() {
-		if key, cells := copies.GetRow(index); !yield(Row{Key: key, Cells: castSlice[Cell](cells)}, nil) {
-			return false
+func (p *scanPage) yieldCopiedRows(reader *row.PageReader, copier *row.Copier, yield func(Row, error) bool) (mayContinue bool, err error) {
+	for rowCount := 0; rowCount < p.maxRowCount; {
+		copies, err := copier.CopyRows(reader, max(1, min(p.maxRowCount, p.trailer.RowCount)-rowCount))
+		if copies.GetRowCount() == 0 {
+			return true, err
 		}
+		for index := range copies.GetRowCount() {
+			if key, cells := copies.GetRow(index); !yield(Row{Key: key, Cells: castSlice[Cell](cells)}, nil) {
+				return false, nil
+			}
+		}
+		rowCount += copies.GetRowCount()
 	}
-	return true
+	return true, nil
 }
 
 // tableIdentity distinguishes a table from earlier and later ones with its name.

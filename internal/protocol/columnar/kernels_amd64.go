@@ -1,10 +1,6 @@
 package columnar
 
-import (
-	"golang.org/x/sys/cpu"
-
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-)
+import "golang.org/x/sys/cpu"
 
 // hasKernels permits the functions of kernels_amd64.s. Each takes a positive number of whole groups of elements.
 // Their callers check the bounds, and have loops for the rest and for other processors. See journal/speed-of-columnar-blocks.md.
@@ -33,4 +29,4 @@ func sumKernel(values []int64) (sum, union int64)
 // decimalKernel is Format.putDecimalCells. It takes any number of elements from minDecimalKernelCount on.
 //
 //go:noescape
-func decimalKernel(output []row.ShortCell, stride int, numbers []int64, plan *decimalPlan) (isShort bool)
+func decimalKernel(output []shortCell, stride int, numbers []int64, plan *decimalPlan) (isShort bool)

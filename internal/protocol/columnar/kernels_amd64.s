@@ -225,7 +225,7 @@ GLOBL reversedBytes<>(SB), RODATA|NOPTR, $32
 // COUNT_LOW_BITS replaces each element of y, whose bytes are 0 or 255, by the number of its trailing ones.
 #define COUNT_LOW_BITS(y) VPSUBQ Y14, y, Y5; VPANDN y, Y5, y; VPAND Y12, y, y; VPSADBW Y13, y, y
 
-// func decimalKernel(output []row.ShortCell, stride int, numbers []int64, plan *decimalPlan) (isShort bool)
+// func decimalKernel(output []shortCell, stride int, numbers []int64, plan *decimalPlan) (isShort bool)
 TEXT ·decimalKernel(SB), NOSPLIT, $0-65
 	MOVQ         output_base+0(FP), DI
 	MOVQ         stride+24(FP), DX

@@ -2,8 +2,6 @@
 
 package columnar
 
-import "github.com/kobalt-grid/regiondb/internal/protocol/row"
-
 var hasKernels = false
 
 func unpackKernel(_ []int64, _ *byte, _, _, _ uint64, _, _ int64) {}
@@ -14,4 +12,4 @@ func findExtremesKernel([]int64) (lowest, highest int64, isExact bool) { return 
 
 func sumKernel([]int64) (sum, union int64) { return 0, 0 }
 
-func decimalKernel([]row.ShortCell, int, []int64, *decimalPlan) (isShort bool) { return false }
+func decimalKernel([]shortCell, int, []int64, *decimalPlan) (isShort bool) { return false }

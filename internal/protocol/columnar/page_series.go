@@ -18,7 +18,7 @@ type rowSeries struct {
 	// The other fields are the scratch memory of appendRecords.
 	head        []byte
 	suffixWords []uint64
-	shortCells  []row.ShortCell
+	shortCells  []shortCell
 }
 
 // seriesCell has numbers or, with KindBytes, the value of every row.
@@ -60,33 +60,21 @@ func (w *sectionWriter) writeSeries(s *rowSeries) {
 	}
 }
 
-// SeriesDecoder is the row.GridDecoder for the results of RowDecoder.AppendRecords and
+// SeriesDecoder is the row.SeriesDecoder for the results of RowDecoder.AppendRecords and
 // Block.AppendAsSeries. The zero SeriesDecoder is ready for use.
 type SeriesDecoder struct {
 	series  rowSeries
 	vectors []packedVector
 	memory  []int64
 	records []byte
-	grid    row.Grid
 	stored  storedSeriesDecoder
 }
 
 // DecodeSeries implements row.SeriesDecoder.
 func (d *SeriesDecoder) DecodeSeries(data []byte) ([]byte, error) {
-	if isStoredSeries(data) {
+	if len(data) > 2 && data[0] == storedSeriesTag {
 		return d.stored.decodeSeries(data)
 	}
-	if err := d.readSeries(data); err != nil {
-		return nil, err
-	}
-	d.records, _ = d.series.appendRecords(d.records[:0], maxSeriesBytes)
-	return d.records, nil
-}
-
-func isStoredSeries(data []byte) bool { return len(data) > 2 && data[0] == storedSeriesTag }
-
-// readSeries sets series to the result of writeSeries in data.
-func (d *SeriesDecoder) readSeries(data []byte) error {
 	var input sectionReader
 	input.resetInput(data)
 	s, count := &d.series, input.readCount(1, MaxRowCount)
@@ -107,7 +95,7 @@ func (d *SeriesDecoder) readSeries(data []byte) error {
 	keyBytes := len(s.prefix) + s.format.GetLength()
 	input.require(keyBytes > 0 && keyBytes <= row.MaxKeyBytes && count*s.getMaxRecordBytes() <= maxSeriesBytes)
 	if err := input.finishSections("series of a page"); err != nil {
-		return err
+		return nil, err
 	}
 	d.memory = resizeSlice(d.memory, (2+len(s.cells))*count)
 	decodeVector := func(index int) []int64 {
@@ -119,5 +107,6 @@ func (d *SeriesDecoder) readSeries(data []byte) error {
 	for index := range s.cells {
 		s.cells[index].numbers = decodeVector(2 + index)
 	}
-	return nil
+	d.records, _ = s.appendRecords(d.records[:0], maxSeriesBytes)
+	return d.records, nil
 }

@@ -3,8 +3,6 @@ package columnar
 import (
 	"encoding/binary"
 	"slices"
-
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // windowRowCount is the most rows whose suffixes and cells are formatted together.
@@ -76,17 +74,12 @@ func (s *rowSeries) putWindow(output []byte, start, end int) (length int) {
 	return length
 }
 
-// putChunks is copy without a call. It reads and writes up to 15 bytes more.
-func putChunks(output, source []byte) {
-	const chunkBytes = 16
-	for offset := 0; offset < len(source); offset += chunkBytes {
-		*(*[chunkBytes]byte)(output[offset : offset+chunkBytes]) = [chunkBytes]byte(source[offset : offset+chunkBytes])
-	}
-}
-
 // putHead stores the key and the timestamp of the row at index. They end 8 bytes after the length of head.
 func (r *recordRun) putHead(record []byte, index int) {
-	putChunks(record, r.head)
+	const chunkBytes = 16 // A copy of a larger array would be a call.
+	for offset := 0; offset < len(r.head); offset += chunkBytes {
+		*(*[chunkBytes]byte)(record[offset : offset+chunkBytes]) = [chunkBytes]byte(r.head[offset : offset+chunkBytes])
+	}
 	binary.LittleEndian.PutUint64(record[r.wordOffset:r.wordOffset+8], r.words[index])
 	binary.LittleEndian.PutUint64(record[len(r.head):len(r.head)+8], uint64(r.timestamps[index]))
 }
@@ -102,13 +95,13 @@ func (r *recordRun) putHeads(output []byte, dataBytes int) (length int) {
 }
 
 // putShortRecords takes cellCount cells for each row of the window, and returns the length of the records.
-func (r *recordRun) putShortRecords(output []byte, cells []row.ShortCell, cellCount int) (length int) {
+func (r *recordRun) putShortRecords(output []byte, cells []shortCell, cellCount int) (length int) {
 	for count, index := r.count, r.index; count > 0; count, index = count-1, index+r.step {
 		r.putHead(output[length:], index)
 		dataStart, rowCells := length+len(r.head)+9, cells[index*cellCount:][:cellCount]
 		length = dataStart
 		for position := range rowCells {
-			*(*row.ShortCell)(output[length : length+len(row.ShortCell{})]) = rowCells[position]
+			*(*shortCell)(output[length : length+len(shortCell{})]) = rowCells[position]
 			length += 1 + int(rowCells[position][0]>>cellFlagBits)
 		}
 		if output[dataStart-1] = byte(length - dataStart); length-dataStart >= 0x80 {

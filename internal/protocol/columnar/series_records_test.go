@@ -40,7 +40,7 @@ func TestDecimalCellsMatchSingleValues(t *testing.T) {
 			numbers[random.IntN(count)] = [...]int64{math.MinInt64, math.MaxInt64, 1<<32 + 5}[random.IntN(3)]
 		}
 		outputCount := (count-1)*stride + 1
-		output := unsafe.Slice((*row.ShortCell)(unsafe.Pointer(&outputPage[len(outputPage)-len(row.ShortCell{})*outputCount])), outputCount)
+		output := unsafe.Slice((*shortCell)(unsafe.Pointer(&outputPage[len(outputPage)-len(shortCell{})*outputCount])), outputCount)
 		isShort := !slices.ContainsFunc(numbers, func(number int64) bool {
 			integer, _, _ := strings.Cut(string(format.AppendValue(nil, number)), ".")
 			return number <= -1e8 || number >= 1e8 || len(integer) > 7

@@ -1,10 +1,9 @@
 package columnar
 
-import (
-	"encoding/binary"
+import "encoding/binary"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-)
+// shortCell is a cell of row.Row.Data, followed by arbitrary bytes.
+type shortCell [16]byte
 
 // formatShortCells sets shortCells to the cells of the rows [start, end), row after row, and reports whether all fit.
 func (s *rowSeries) formatShortCells(start, end int) bool {
@@ -14,16 +13,8 @@ func (s *rowSeries) formatShortCells(start, end int) bool {
 		output := s.shortCells[position:]
 		switch cell := &s.cells[position]; cell.Kind {
 		case KindDecimal:
-			if cell.putDecimalCells(output, stride, cell.numbers[start:end]) {
-				continue
-			}
-			var text [maxNumberBytes - 1]byte
-			for index, number := range cell.numbers[start:end] {
-				next, length := &output[index*stride], cell.putValue(&text, number)
-				if length >= len(next) {
-					return false
-				}
-				next[0], *(*[len(next) - 1]byte)(next[1:]) = byte(length)<<cellFlagBits, [len(next) - 1]byte(text[:])
+			if !cell.putDecimalCells(output, stride, cell.numbers[start:end]) {
+				return false
 			}
 		case KindInteger:
 			for index, number := range cell.numbers[start:end] {
@@ -36,7 +27,7 @@ func (s *rowSeries) formatShortCells(start, end int) bool {
 				putWordCell(output[index*stride][:], int64(convertToFloatBits(number, cell.Scale)))
 			}
 		case KindBytes:
-			constant := row.ShortCell{byte(len(cell.value)) << cellFlagBits}
+			constant := shortCell{byte(len(cell.value)) << cellFlagBits}
 			if copy(constant[1:], cell.value) < len(cell.value) {
 				return false
 			}
@@ -62,7 +53,7 @@ type decimalPlan struct {
 
 // putDecimalCells stores the KindDecimal cell of each number at every multiple of stride in output. It reports false, and
 // stores arbitrary bytes, without kernels or for a value of over eight digits or seven characters before its point.
-func (f Format) putDecimalCells(output []row.ShortCell, stride int, numbers []int64) bool {
+func (f Format) putDecimalCells(output []shortCell, stride int, numbers []int64) bool {
 	if !hasKernels || f.Length+f.Scale > 8 || len(numbers) < minDecimalKernelCount {
 		return false
 	}

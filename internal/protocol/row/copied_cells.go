@@ -11,21 +11,6 @@ func (b *columnBounds) setCell(cell *Cell, layout []byte, timestamp int64, value
 	cell.Timestamp, cell.Value = timestamp, value
 }
 
-// fillGridCells takes a ShortCell in data for each of cells, and a copy of the layout in layouts for each of timestamps.
-func fillGridCells(cells []Cell, data, layouts []byte, timestamps []int64, columns []columnBounds) {
-	const shortBytes = len(ShortCell{})
-	layoutBytes := len(layouts) / len(timestamps)
-	for rowIndex, timestamp := range timestamps {
-		layout, rowCells := layouts[rowIndex*layoutBytes:], cells[rowIndex*len(columns):][:len(columns)]
-		for index := range columns {
-			offset := (rowIndex*len(columns) + index) * shortBytes
-			source := (*ShortCell)(data[offset : offset+shortBytes])
-			length := int(source[0]>>cellFlagBits) & (shortBytes - 1)
-			columns[index].setCell(&rowCells[index], layout, timestamp, source[1:][:length:length])
-		}
-	}
-}
-
 // fillCells writes the cells of records, and sets their indexes in bounds. layouts has a copy of the layout for
 // each. It returns the number of records, which ends before one that is malformed or does not fit.
 func fillCells(cells []Cell, records, layouts []byte, bounds []recordBounds, columns []columnBounds) (recordCount int) {

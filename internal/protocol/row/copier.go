@@ -8,30 +8,24 @@ import (
 // MaxCopyBlockBytes bounds the memory that the rows of a Copier share, and that one kept row thus retains.
 const MaxCopyBlockBytes = 16 << 10
 
-// Copier unpacks the rows of pages into other memory. No two rows have a byte or a cell in common,
-// but small ones share a block of two allocations.
+// Copier unpacks the rows of pages into memory that it never uses again. No two rows have a byte
+// or a cell in common, but small ones share a block of two allocations.
 type Copier struct {
-	// ReusesBlock makes rows valid only until the next use. It may change only before the first row and after Reset.
-	ReusesBlock bool
-
 	// columns describes layout.
 	layout      []byte
 	columns     []columnBounds
 	copiedCount int
 	// data and cells are the unused rests of the current block. They are replaced together, so no
 	// block references another.
-	data  []byte
-	cells []Cell
-	// These are the memory of every block if ReusesBlock is set.
-	reusedData  []byte
-	reusedCells []Cell
-	bounds      []recordBounds
+	data   []byte
+	cells  []Cell
+	bounds []recordBounds
 }
 
 // recordBounds has offsets in a Copies, except that cellEnd is an index.
 type recordBounds struct{ keyStart, keyEnd, dataStart, dataEnd, cellStart, cellEnd int }
 
-// Copies is consecutive rows of a page. It is valid until its Copier's next use, unlike its rows.
+// Copies is consecutive rows of a page. It is valid until its Copier's next use, but its rows remain so.
 type Copies struct {
 	data   []byte
 	cells  []Cell
@@ -53,12 +47,9 @@ func (c *Copier) Reset() {
 }
 
 // CopyRows advances reader by 1 to expectedCount rows. A new block has room for that many rows, or for
-// as many as have been copied since Reset. The result is empty at the end of the page, or if reader.Err is set.
+// as many as have been copied since Reset. The result is empty where reader.Next would return false.
 func (c *Copier) CopyRows(reader *PageReader, expectedCount int) (Copies, error) {
 	records := reader.peekRecords()
-	if reader.IsAtGrid() {
-		return c.copyGridRows(reader, expectedCount)
-	}
 	if len(records) == 0 {
 		return Copies{}, nil
 	}
@@ -121,12 +112,7 @@ func countCells(data []byte, columnCount int) (cellCount int, err error) {
 // allocateBlock takes the size of one row.
 func (c *Copier) allocateBlock(byteCount, cellCount, maxRowCount int) {
 	rowCount := max(1, min(maxRowCount, MaxCopyBlockBytes/(byteCount+cellCount*int(unsafe.Sizeof(Cell{})))))
-	if byteCount, cellCount = rowCount*byteCount, rowCount*cellCount; !c.ReusesBlock {
-		c.data, c.cells = make([]byte, byteCount), make([]Cell, cellCount)
-		return
-	}
-	c.reusedData, c.reusedCells = slices.Grow(c.reusedData[:0], byteCount), slices.Grow(c.reusedCells[:0], cellCount)
-	c.data, c.cells = c.reusedData[:byteCount], c.reusedCells[:cellCount]
+	c.data, c.cells = make([]byte, rowCount*byteCount), make([]Cell, rowCount*cellCount)
 }
 
 // copyRecords unpacks the first records that are valid and fit the block, possibly none.
@@ -141,23 +127,17 @@ func (c *Copier) copyRecords(records []byte, maxCount int) Copies {
 	}
 	// The records are followed by a copy of the layout for each.
 	namesStart := copy(c.data, records[:bounds[len(bounds)-1].dataEnd])
-	namesEnd := namesStart + repeatBytes(c.data[namesStart:], layout, len(bounds))
-	copies := Copies{c.data, c.cells, bounds[:fillCells(c.cells, c.data, c.data[namesStart:namesEnd], bounds, columns)]}
+	names := c.data[namesStart:][:len(bounds)*len(layout)]
+	for length := copy(names, layout); length < len(names); {
+		length += copy(names[length:], names[:length])
+	}
+	copies := Copies{c.data, c.cells, bounds[:fillCells(c.cells, c.data, names, bounds, columns)]}
 	if len(copies.bounds) < len(bounds) {
 		c.data, c.cells = nil, nil // The block is full.
 	} else {
-		c.data, c.cells = c.data[namesEnd:], c.cells[bounds[len(bounds)-1].cellEnd:]
+		c.data, c.cells = c.data[namesStart+len(names):], c.cells[bounds[len(bounds)-1].cellEnd:]
 	}
 	return copies
-}
-
-// repeatBytes stores count copies of source, and returns their length.
-func repeatBytes(output, source []byte, count int) int {
-	output = output[:count*len(source)]
-	for length := copy(output, source); length < len(output); {
-		length += copy(output[length:], output[:length])
-	}
-	return len(output)
 }
 
 // locateRecords appends the bounds of up to maxCount whole records. With extraBytes for each, they have at most maxBytes.

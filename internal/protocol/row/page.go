@@ -168,10 +168,6 @@ type PageReader struct {
 	series  SeriesDecoder
 	// records is the rest of the current series.
 	records []byte
-	// grids is nil, or series. The rows [gridStart, gridEnd) of grid are the rest of the current series.
-	grids              GridDecoder
-	grid               *Grid
-	gridStart, gridEnd int
 }
 
 // Reset positions the reader before the first row of page.
@@ -182,19 +178,11 @@ func (r *PageReader) ResetWithSeries(page []byte, series SeriesDecoder) {
 	*r = PageReader{decoder: NewDecoder(page), series: series}
 }
 
-// ResetWithGrids is ResetWithSeries, except that Next also returns false while IsAtGrid. A Copier reads those rows.
-func (r *PageReader) ResetWithGrids(page []byte, grids GridDecoder) {
-	*r = PageReader{decoder: NewDecoder(page), series: grids, grids: grids}
-}
-
-// IsAtGrid reports whether the next row is in a Grid.
-func (r *PageReader) IsAtGrid() bool { return r.gridStart < r.gridEnd }
-
 // Next advances to the next row and reports whether there is one.
 func (r *PageReader) Next() bool {
 	decoder := &r.decoder
 	for len(r.records) == 0 {
-		if decoder.IsEmpty() || r.IsAtGrid() {
+		if decoder.IsEmpty() {
 			return false
 		}
 		if decoder.input[decoder.offset] == layoutSwitchTag {
@@ -213,10 +201,10 @@ func (r *PageReader) Next() bool {
 	return true
 }
 
-// peekRecords returns the input from the next record on, or nothing at a grid or the page's end. The
+// peekRecords returns the input from the next record on, or nothing at the end of the page. The
 // records have Row.Layout, up to the first layoutSwitchTag.
 func (r *PageReader) peekRecords() []byte {
-	for decoder := &r.decoder; len(r.records) == 0 && !decoder.IsEmpty() && !r.IsAtGrid(); r.readLayoutSwitch() {
+	for decoder := &r.decoder; len(r.records) == 0 && !decoder.IsEmpty(); r.readLayoutSwitch() {
 		if decoder.input[decoder.offset] != layoutSwitchTag {
 			return decoder.input[decoder.offset:]
 		}
@@ -234,15 +222,8 @@ func (r *PageReader) skipRecords(byteCount int) {
 }
 
 func (r *PageReader) readSeries() {
-	series := r.decoder.ReadBytes()
-	if r.grids != nil {
-		if r.grid = r.grids.DecodeGrid(series); r.grid != nil {
-			r.gridStart, r.gridEnd = 0, len(r.grid.Timestamps)
-			return
-		}
-	}
 	var err error
-	if r.records, err = r.series.DecodeSeries(series); err != nil {
+	if r.records, err = r.series.DecodeSeries(r.decoder.ReadBytes()); err != nil {
 		r.decoder.markTruncated()
 	}
 }

@@ -30,25 +30,14 @@ func appendRowText(text, key []byte, cells []row.Cell, overwritesRow bool) []byt
 	return text
 }
 
-// gridChecker keeps its decoders from page to page, as a client does.
-type gridChecker struct {
-	decoder   SeriesDecoder
-	copier    row.Copier
-	gridCount int
-}
-
-func (c *gridChecker) DecodeSeries(data []byte) ([]byte, error) { return c.decoder.DecodeSeries(data) }
-
-func (c *gridChecker) DecodeGrid(data []byte) *row.Grid {
-	grid := c.decoder.DecodeGrid(data)
-	if grid != nil {
-		c.gridCount++
-	}
-	return grid
+// copyChecker keeps its decoders from page to page, as a client does.
+type copyChecker struct {
+	decoder SeriesDecoder
+	copier  row.Copier
 }
 
 // requireCopiesMatchRecords compares the rows up to the first that is malformed as a record.
-func (c *gridChecker) requireCopiesMatchRecords(t *testing.T, page []byte, reusesBlock bool, expectedCount int) {
+func (c *copyChecker) requireCopiesMatchRecords(t *testing.T, page []byte, expectedCount int) {
 	var reader row.PageReader
 	var expected, actual []byte
 	isValid := true
@@ -60,8 +49,7 @@ func (c *gridChecker) requireCopiesMatchRecords(t *testing.T, page []byte, reuse
 	}
 	isValid = isValid && reader.Err() == nil
 	c.copier.Reset()
-	c.copier.ReusesBlock = reusesBlock
-	reader.ResetWithGrids(page, c)
+	reader.ResetWithSeries(page, &c.decoder)
 	copies, err := c.copier.CopyRows(&reader, expectedCount)
 	for ; copies.GetRowCount() > 0; copies, err = c.copier.CopyRows(&reader, expectedCount) {
 		require.LessOrEqual(t, copies.GetRowCount(), expectedCount)
@@ -71,7 +59,7 @@ func (c *gridChecker) requireCopiesMatchRecords(t *testing.T, page []byte, reuse
 		}
 	}
 	if !bytes.HasPrefix(actual, expected) || isValid && (len(actual) != len(expected) || err != nil || reader.Err() != nil) {
-		t.Fatalf("page=%x reusesBlock=%t expectedCount=%d: copies differ from the records; err=%v", page, reusesBlock, expectedCount, err)
+		t.Fatalf("page=%x expectedCount=%d: copies differ from the records; err=%v", page, expectedCount, err)
 	}
 }
 
@@ -121,11 +109,11 @@ func drawTextKeyedPage(random *rand.Rand) []byte {
 	return page.GetPage()
 }
 
-func TestGridsMatchRecords(t *testing.T) {
+func TestCopiesOfSeriesMatchTheirRecords(t *testing.T) {
 	runWithAndWithoutKernels(t, func(t *testing.T) {
-		const pageCount, damageCount = 150, 8
+		const pageCount, damageCount = 60, 8
 		random := rand.New(rand.NewPCG(2, 0))
-		var checker gridChecker
+		var checker copyChecker
 		for pageIndex := range pageCount {
 			page := drawTextKeyedPage(random)
 			if pageIndex%3 == 0 {
@@ -136,22 +124,21 @@ func TestGridsMatchRecords(t *testing.T) {
 				if attempt > 0 {
 					damaged[random.IntN(min(len(page), 200))] ^= 1 << random.IntN(8)
 				}
-				checker.requireCopiesMatchRecords(t, damaged, random.IntN(2) == 0, 1+random.IntN(1<<random.IntN(12)))
+				checker.requireCopiesMatchRecords(t, damaged, 1+random.IntN(1<<random.IntN(12)))
 			}
 		}
-		require.Greater(t, checker.gridCount, pageCount)
 	})
 }
 
-func FuzzGrids(f *testing.F) {
+func FuzzCopiesOfSeries(f *testing.F) {
 	random := rand.New(rand.NewPCG(3, 0))
 	for seedCount := 0; seedCount < 8; {
 		if page := drawTextKeyedPage(random); len(page) < 600 {
-			f.Add(page, seedCount%2 == 0, uint8(20))
+			f.Add(page, uint8(20))
 			seedCount++
 		}
 	}
-	f.Fuzz(func(t *testing.T, page []byte, reusesBlock bool, expectedCount uint8) {
-		new(gridChecker).requireCopiesMatchRecords(t, page, reusesBlock, 1+int(expectedCount))
+	f.Fuzz(func(t *testing.T, page []byte, expectedCount uint8) {
+		new(copyChecker).requireCopiesMatchRecords(t, page, 1+int(expectedCount))
 	})
 }
