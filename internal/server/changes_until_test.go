@@ -14,6 +14,8 @@ import (
 // alterWithDelayedRegion adds a family, and returns a time at which only the keys below m have it.
 // If writesBeforeReport is set, it writes the row z after that time, under the former families.
 func (f *fixture) alterWithDelayedRegion(writesBeforeReport bool) (changeTime int64) {
+	// None of three servers is evicted. An eviction would end the delay before the change of families.
+	require.NoError(f.t, f.StopServer("server-4"))
 	owner, coordinators := f.findOwner("z"), []string{"coordinator-1"}
 	f.DelayLinks(owner, coordinators, 400*time.Millisecond)
 	reader := f.newConsumer(client.NewChangeCursor(client.Range{End: []byte("m")}, 0))
@@ -28,8 +30,8 @@ func (f *fixture) alterWithDelayedRegion(writesBeforeReport bool) (changeTime in
 	if writesBeforeReport {
 		f.mutateRow(newPut("z", "before"))
 	}
-	require.NoError(f.t, <-result)
 	f.DelayLinks(owner, coordinators, 0)
+	require.NoError(f.t, <-result)
 	return changeTime
 }
 
