@@ -380,22 +380,21 @@ func TestServerWhoseHostWithholdsTimeIsRelievedAndLaterFilled(t *testing.T) {
 }
 
 func TestHotServerGivesMostOfItsLoadToTheHoldersOfItsFiles(t *testing.T) {
-	runSeeds(t, []int{60}, func(t *testing.T, s *simulation) {
-		for _, region := range s.addTable(1, 133*len(s.servers), 0.1*s.getCapacity(), 0) {
-			if region.SizeBytes = 500 << 20; region.Route.ServerId == 1 {
-				region.offeredRate *= 5
-			}
-		}
-		s.stopServers(s.servers[s.regions[0].Manifest.ReplicaServerIds[1]-1])
-		var keptCount, moveCount int
-		for range reliefDuration / passInterval {
-			for _, move := range s.runPass().Moves {
-				if moveCount++; move.KeepsReplicas {
-					keptCount++
+	for _, rateFactor := range []float64{5, 14} { // The second saturates it.
+		runSeeds(t, []int{60}, func(t *testing.T, s *simulation) {
+			for _, region := range s.addTable(1, 133*len(s.servers), 0.1*s.getCapacity(), 0) {
+				if region.SizeBytes = 500 << 20; region.Route.ServerId == 1 {
+					region.offeredRate *= rateFactor
 				}
 			}
-		}
-		require.Less(t, s.getMaxDemand(), 0.17)
-		require.Greater(t, keptCount, 2*moveCount/3)
-	})
+			s.stopServers(s.servers[s.regions[0].Manifest.ReplicaServerIds[1]-1])
+			var copiedCount int
+			for range 5 * reliefDuration / passInterval {
+				copiedCount += len(slices.DeleteFunc(s.runPass().Moves, func(move planning.Move) bool { return move.KeepsReplicas }))
+			}
+			t.Log(rateFactor, copiedCount, s.moveCount, s.getMaxDemand())
+			require.Less(t, s.getMaxDemand(), 0.19, "rateFactor=%v", rateFactor)
+			require.Less(t, copiedCount, 35, "rateFactor=%v", rateFactor)
+		})
+	}
 }

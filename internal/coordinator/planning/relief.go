@@ -110,9 +110,8 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 		// A saturated server below the mean leaves all others above it.
 		deficitRate := max(b.meanRate-source.rate, 0) / float64(max(len(b.servers)-1, 1))
 		target := b.selectReceiver(source, region, b.getMaxRate(reliefLimit)+deficitRate)
-		// The reads of a hot server keep its copies at the lowest rate, so a holder takes the region up to a higher limit.
 		if region.SizeBytes > smallRegionBytes && !target.holdsFiles(region) {
-			if holder := b.selectReceiver(source, region, min(b.getMaxRate(evennessLimit), maxExchangeShare*source.rate)); holder.holdsFiles(region) {
+			if holder := b.selectReceiver(source, region, b.getMaxHolderRate(source)); holder.holdsFiles(region) {
 				target = holder
 			}
 		}
@@ -123,6 +122,15 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 			b.addReliefMove(region, target, "its owner is hot")
 		}
 	}
+}
+
+// getMaxHolderRate returns the rate up to which a holder takes a region of source that would otherwise be copied. The reads
+// of source keep its copies at the lowest rate. If it is saturated, the holders may become hot, and pass their own regions on.
+func (b *balancePass) getMaxHolderRate(source *balanceServer) float64 {
+	if source.isSaturated {
+		return maxExchangeShare * source.rate
+	}
+	return min(b.getMaxRate(evennessLimit), maxExchangeShare*source.rate)
 }
 
 // addReliefMove copies no file if target has most of them, not even in place of a replica that is down.
