@@ -379,8 +379,9 @@ func TestServerWhoseHostWithholdsTimeIsRelievedAndLaterFilled(t *testing.T) {
 	})
 }
 
-func TestHotServerGivesMostOfItsLoadToTheHoldersOfItsFiles(t *testing.T) {
-	for _, rateFactor := range []float64{5, 14} { // The second saturates it.
+// A copy from a hot server takes minutes, so the other moves must relieve it.
+func TestHotServerIsRelievedWithoutWaitingForCopies(t *testing.T) {
+	for rateFactor, maxDemand := range map[float64]float64{5: 0.25, 14: 0.8, 17: 1} {
 		runSeeds(t, []int{60}, func(t *testing.T, s *simulation) {
 			for _, region := range s.addTable(1, 133*len(s.servers), 0.1*s.getCapacity(), 0) {
 				if region.SizeBytes = 500 << 20; region.Route.ServerId == 1 {
@@ -388,13 +389,18 @@ func TestHotServerGivesMostOfItsLoadToTheHoldersOfItsFiles(t *testing.T) {
 				}
 			}
 			s.stopServers(s.servers[s.regions[0].Manifest.ReplicaServerIds[1]-1])
-			var copiedCount int
-			for range 5 * reliefDuration / passInterval {
-				copiedCount += len(slices.DeleteFunc(s.runPass().Moves, func(move planning.Move) bool { return move.KeepsReplicas }))
+			var copiedRate float64
+			for range reliefDuration / passInterval {
+				for _, move := range s.runPass().Moves {
+					if move.Region.OwnerID == 1 && !move.KeepsReplicas {
+						copiedRate += s.regions[move.Region.Route.RegionId-1].offeredRate
+					}
+				}
 			}
-			t.Log(rateFactor, copiedCount, s.moveCount, s.getMaxDemand())
-			require.Less(t, s.getMaxDemand(), 0.19, "rateFactor=%v", rateFactor)
-			require.Less(t, copiedCount, 35, "rateFactor=%v", rateFactor)
+			remainingDemand := s.getDemands()[1] + copiedRate/serverCapacity
+			s.runFor(time.Minute)
+			t.Logf("rateFactor=%v: demand=%.2f before any copy has ended; %d moves, %d copies", rateFactor, remainingDemand, s.moveCount, s.copyCount)
+			require.Less(t, remainingDemand, maxDemand, "rateFactor=%v", rateFactor)
 		})
 	}
 }

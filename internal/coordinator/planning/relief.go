@@ -26,6 +26,8 @@ const (
 	idleCoreCount = 0.6
 	// A region that no server has room for moves only if its target then has this share of the source's load.
 	maxExchangeShare = 0.8
+	// urgentShare of the load of a saturated server leaves it without a copy, if any holder has the processors for it.
+	urgentShare = 0.5
 	// The copy of a region below smallRegionBytes is no reason to prefer a server with its files.
 	smallRegionBytes = 1 << 20
 	// maxPendingStepCount bounds the steps of earlier passes that a receiver may still be executing.
@@ -95,6 +97,7 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 	} else if saturation := source.Saturation; saturation.ProcessorCount > 0 && saturation.PeakUtilization*saturation.ProcessorCount < idleCoreCount && !isDivisible(source.owned[0]) {
 		maxRate += source.owned[0].RequestRate
 	}
+	initialRate := source.rate
 	if b.planLoadSplits(source, source.rate-maxRate) {
 		return
 	}
@@ -111,7 +114,7 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 		deficitRate := max(b.meanRate-source.rate, 0) / float64(max(len(b.servers)-1, 1))
 		target := b.selectReceiver(source, region, b.getMaxRate(reliefLimit)+deficitRate)
 		if region.SizeBytes > smallRegionBytes && !target.holdsFiles(region) {
-			if holder := b.selectReceiver(source, region, b.getMaxHolderRate(source)); holder.holdsFiles(region) {
+			if holder := b.selectReceiver(source, region, b.getMaxHolderRate(source, initialRate)); holder.holdsFiles(region) {
 				target = holder
 			}
 		}
@@ -125,9 +128,9 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 }
 
 // getMaxHolderRate returns the rate up to which a holder takes a region of source that would otherwise be copied. The reads
-// of source keep its copies at the lowest rate. If it is saturated, the holders may become hot, and pass their own regions on.
-func (b *balancePass) getMaxHolderRate(source *balanceServer) float64 {
-	if source.isSaturated {
+// of source keep its copies at the lowest rate. To end its saturation, the holders may become hot, and pass their own regions on.
+func (b *balancePass) getMaxHolderRate(source *balanceServer, initialRate float64) float64 {
+	if source.isSaturated && source.rate > (1-urgentShare)*initialRate {
 		return maxExchangeShare * source.rate
 	}
 	return min(b.getMaxRate(evennessLimit), maxExchangeShare*source.rate)
