@@ -3,6 +3,8 @@ package coordinator_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -42,6 +44,31 @@ func TestStoppingServerStallsFewRegionsAtATime(t *testing.T) {
 		require.EqualValues(t, regionCount, routeCount.Load())
 		require.Zero(t, f.getLeaderCounters().RecoveredRegionCount.Load())
 	})
+}
+
+func TestHandoverWithSlowMovesReplaysNoLog(t *testing.T) {
+	// The moves of the second case cannot end within the timeout.
+	for regionCount, isComplete := range map[int]bool{130: true, 280: false} {
+		t.Run(fmt.Sprint(regionCount), func(t *testing.T) {
+			var isStopping atomic.Bool
+			delayRoutes := func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+				if countRoutePuts(txn) > 0 && isStopping.Load() {
+					time.Sleep(300 * time.Millisecond)
+				}
+				return apply()
+			}
+			replays := newReplayCounter()
+			options := memcluster.Options{ServerCount: 4, Interceptor: delayRoutes, Logger: slog.New(replays)}
+			runCluster(t, options, 4*regionCount, func(t *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				isStopping.Store(true)
+				require.NoError(t, f.StopServer("server-2"))
+				f.requireRows()
+				require.Equal(t, isComplete, f.getLeaderCounters().RecoveredRegionCount.Load() == 0)
+				require.Zero(t, replays.count.Load())
+			})
+		})
+	}
 }
 
 func TestRegionsAreRecoveredAfterAHandoverThatCannotCommit(t *testing.T) {

@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -20,16 +22,24 @@ const (
 	handoverDelay = 100 * time.Millisecond
 	// handoverTimeout bounds all moves of a handover together.
 	handoverTimeout = 10 * time.Second
+	// No move begins in its last lastMoveDuration. The target of an interrupted one has consumed the
+	// standby, so the recovery would replay the whole log for that region.
+	lastMoveDuration = 2 * time.Second
 	// findLeaderTimeout bounds the check that the metastore can commit those moves.
 	findLeaderTimeout = 500 * time.Millisecond
-	// handoverStreamCount is the number of concurrent moves. Each flushes one memtable.
-	handoverStreamCount = 3
+	// handoverStreamCount is the number of concurrent moves. Each flushes one memtable. A handover that
+	// falls behind handoverSchedule, as on a slow machine or with a slow successor, has up to maxHandoverStreamCount.
+	handoverStreamCount, maxHandoverStreamCount = 3, 8
+	handoverSchedule                            = handoverTimeout / 2
 	// lingerTimeout covers the fence, and the replies to the polls that report it.
 	lingerTimeout      = catalog.DepartureSpread + 100*time.Millisecond
 	lingerPollInterval = 10 * time.Millisecond
 )
 
-var errStopping = rpc.Errorf(rpc.CodeUnavailable, "the server is stopping")
+var (
+	errStopping        = rpc.Errorf(rpc.CodeUnavailable, "the server is stopping")
+	errHandoverTimeout = errors.New("the handover has timed out; the coordinators recover the remaining regions")
+)
 
 // stopCleanly moves the regions to their successors, and ends the incarnation. The
 // coordinators recover any region that remains, as after a crash.
@@ -38,15 +48,16 @@ func (n *incarnation) stopCleanly() {
 	defer n.abort(errStopping)
 	// A commit whose outcome is unknown returns only when the incarnation ends.
 	defer time.AfterFunc(handoverTimeout, func() { n.abort(errStopping) }).Stop()
+	lastMoveTime := time.Now().Add(handoverTimeout - lastMoveDuration)
 	clock.Sleep(n.ctx, handoverDelay)
 	startTime := time.Now()
-	movedCount, err := n.handOverRegions()
+	movedCount, err := n.handOverRegions(lastMoveTime)
 	n.server.logger.Info("handed regions over", "region_count", movedCount, "duration", time.Since(startTime), "error", err)
 }
 
 // handOverRegions repeats its pass while that moves a region, because a transition that
 // was in progress may have left or added one. It returns the first error of the last pass.
-func (n *incarnation) handOverRegions() (movedCount int, err error) {
+func (n *incarnation) handOverRegions(lastMoveTime time.Time) (movedCount int, err error) {
 	ctx, cancel := context.WithTimeout(n.ctx, findLeaderTimeout)
 	defer cancel()
 	if _, err := n.server.coordinators.FindLeader(ctx); err != nil {
@@ -54,8 +65,18 @@ func (n *incarnation) handOverRegions() (movedCount int, err error) {
 	}
 	for {
 		regions := n.index.Load().sorted
-		targetIDs := n.selectHandoverTargets(regions)
-		_, errs := syncutil.CallEach(regions, handoverStreamCount, func(owned *ownedRegion) (*pb.Empty, error) {
+		targetIDs, slots, startTime := n.selectHandoverTargets(regions), make(chan struct{}, handoverStreamCount), time.Now()
+		var calledCount atomic.Int64
+		_, errs := syncutil.CallEach(regions, maxHandoverStreamCount, func(owned *ownedRegion) (*pb.Empty, error) {
+			dueTime := startTime.Add(handoverSchedule * time.Duration(calledCount.Add(1)) / time.Duration(len(regions)))
+			select {
+			case slots <- struct{}{}:
+				defer func() { <-slots }()
+			case <-time.After(time.Until(dueTime)):
+			}
+			if time.Now().After(lastMoveTime) {
+				return nil, errHandoverTimeout
+			}
 			moved := &pb.RegionTarget{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}
 			return n.handOverRegion(n.ctx, moved, targetIDs[owned], 0)
 		})
