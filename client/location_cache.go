@@ -57,9 +57,9 @@ func (c *locationCache) findRoute(tableName string, target clientrpc.Target) (re
 	if !found {
 		return result, false
 	}
-	entry, found := table.locations.Find(target.Key, target.Before)
-	target.ClusterID, target.TableID, target.RouteVersion = c.clusterID, table.id, max(entry.Value.GetVersion(), table.version)
-	return route{target, entry.Value, c.servers[entry.Value.ServerID]}, found
+	location, found := table.locations.FindLocation(target.Key, target.Before)
+	target.ClusterID, target.TableID, target.RouteVersion = c.clusterID, table.id, max(location.GetVersion(), table.version)
+	return route{target, location, c.servers[location.ServerID]}, found
 }
 
 // isRerouted reports whether the cache no longer has the route.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sort"
+	"sync"
 )
 
 // Locations holds a client's routes of one table, and is immutable. The zero value has none.
@@ -11,69 +12,57 @@ import (
 // All clients receive a failover's routes at the same instant, and a server's regions are in most chunks
 // of a RangeMap. So those routes stay beside it until a calmer time. See journal/tail-of-the-slice.md.
 type Locations struct {
-	merged RangeMap[Location]
-	// deferred is ascending and disjoint.
-	deferred []Entry[Location]
+	base RangeMap[Location]
+	// deferred is ascending and disjoint. Unless it is empty, getMerged returns base with it.
+	deferred  []Entry[Location]
+	getMerged func() *RangeMap[Location]
 }
 
 // Update returns l with the packed routes of a pb.RouteUpdate.
 func (l Locations) Update(packed []byte) (Locations, error) {
-	merged, err := UpdateLocations(&l.merged, packed)
-	return Locations{*merged, l.deferred}, err
+	l = l.MergeDeferred()
+	updated, err := UpdateLocations(&l.base, packed)
+	return Locations{base: *updated}, err
 }
 
 // DeferUpdate is Update in a time that depends only on packed, which it retains. MergeDeferred does the rest.
 func (l Locations) DeferUpdate(packed []byte) (Locations, error) {
 	const minEntryBytes = 4
 	count, _ := binary.Uvarint(packed)
-	l = l.MergeDeferred()
-	l.deferred = make([]Entry[Location], 0, min(count, uint64(len(packed)/minEntryBytes)))
-	err := unpackLocations(packed, func(entry Entry[Location]) { l.deferred = append(l.deferred, entry) })
-	return l, err
+	base, deferred := l.MergeDeferred().base, make([]Entry[Location], 0, min(count, uint64(len(packed)/minEntryBytes)))
+	err := unpackLocations(packed, func(entry Entry[Location]) { deferred = append(deferred, entry) })
+	return Locations{base, deferred, sync.OnceValue(func() *RangeMap[Location] { return base.overlayEntries(deferred) })}, err
 }
 
 // HasDeferred reports whether MergeDeferred has anything to do.
 func (l Locations) HasDeferred() bool { return len(l.deferred) > 0 }
 
-// MergeDeferred returns the same routes, of which Find then searches one list instead of two.
+// MergeDeferred returns the same routes, of which FindLocation then searches one list instead of two.
 func (l Locations) MergeDeferred() Locations {
 	if !l.HasDeferred() {
 		return l
 	}
-	return Locations{merged: *l.merged.overlayEntries(l.deferred)}
+	return Locations{base: *l.getMerged()}
 }
 
-// Find is RangeMap.Find. Before MergeDeferred, the entry may be only a part of its route.
-func (l *Locations) Find(key []byte, before bool) (entry Entry[Location], found bool) {
-	entry, found = l.merged.Find(key, before)
-	if !l.HasDeferred() {
-		return entry, found
-	}
+// Find is RangeMap.Find. Its first call merges the deferred routes, which can change the bounds.
+func (l Locations) Find(key []byte, before bool) (entry Entry[Location], found bool) {
+	l = l.MergeDeferred()
+	return l.base.Find(key, before)
+}
+
+// FindLocation returns the value of Find without a merge.
+func (l *Locations) FindLocation(key []byte, before bool) (_ Location, found bool) {
+	entry, found := l.base.Find(key, before)
 	isAboveKey := func(bound []byte) bool {
 		order := bytes.Compare(bound, key)
 		return !before && order > 0 || before && len(key) > 0 && order >= 0
 	}
-	// deferred becomes the entry that contains the key, or else the gap that does.
-	var deferred Entry[Location]
-	index := sort.Search(len(l.deferred), func(index int) bool { return isAboveKey(l.deferred[index].Start) })
-	if index < len(l.deferred) {
-		deferred.End = l.deferred[index].Start
-	}
-	if index > 0 {
-		if previous := l.deferred[index-1]; len(previous.End) == 0 || isAboveKey(previous.End) {
-			deferred = previous
-		} else {
-			deferred.Start = previous.End
+	if index := sort.Search(len(l.deferred), func(index int) bool { return isAboveKey(l.deferred[index].Start) }); index > 0 {
+		deferred := &l.deferred[index-1]
+		if containsKey := len(deferred.End) == 0 || isAboveKey(deferred.End); containsKey && deferred.Value.GetVersion() >= entry.Value.GetVersion() {
+			return deferred.Value, true
 		}
 	}
-	if bytes.Compare(deferred.Start, entry.Start) > 0 {
-		entry.Start = deferred.Start
-	}
-	if len(deferred.End) > 0 && isBeforeEnd(deferred.End, entry.End) {
-		entry.End = deferred.End
-	}
-	if deferred.Value.GetVersion() >= entry.Value.GetVersion() {
-		entry.Value = deferred.Value
-	}
-	return entry, entry.Value.GetVersion() != 0
+	return entry.Value, found
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -37,19 +36,12 @@ func TestDeferredUpdatesFindWhatImmediateOnesDo(t *testing.T) {
 			for _, before := range []bool{false, true} {
 				expectedEntry, expectedFound := expected.Find(encodeKey(key), before)
 				for _, locations := range []Locations{actual, merged} {
+					location, found := locations.FindLocation(encodeKey(key), before)
+					require.Equal(t, expectedFound, found)
+					require.Equal(t, expectedEntry.Value, location)
 					entry, found := locations.Find(encodeKey(key), before)
 					require.Equal(t, expectedFound, found)
-					require.Equal(t, expectedEntry.Value, entry.Value)
-					containedKey := key
-					if before {
-						containedKey = (key + keyCount - 1) % keyCount
-					}
-					for other := range keyCount {
-						isInside := bytes.Compare(entry.Start, encodeKey(other)) <= 0 && isBeforeEnd(encodeKey(other), entry.End)
-						otherEntry, _ := expected.Find(encodeKey(other), false)
-						require.True(t, isInside || other != containedKey, "the entry lacks key %d", other)
-						require.True(t, !isInside || otherEntry.Value == entry.Value, "the entry has key %d of another route", other)
-					}
+					require.Equal(t, expectedEntry, entry)
 				}
 			}
 		}
@@ -68,5 +60,5 @@ func TestDeferredUpdateCopiesNoChunk(t *testing.T) {
 	require.NoError(t, err)
 	updated, err := loaded.DeferUpdate(packLocations(slices.Values(moved)))
 	require.NoError(t, err)
-	require.Same(t, &loaded.merged.chunks[0], &updated.merged.chunks[0])
+	require.Same(t, &loaded.base.chunks[0], &updated.base.chunks[0])
 }
