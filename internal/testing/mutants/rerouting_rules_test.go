@@ -18,9 +18,9 @@ func init() {
 			"cluster/catalog", "DeferredUpdates",
 		},
 		{
-			"a stall ends an answered poll",
+			"a new poll ends an answered one",
 			"../client/poll.go", "p.needsSuccessor = true\n\t\tp.cancelPoll()", "",
-			"../client", "StallBeforeTheEndOfAnAnsweredPoll",
+			"../client", "ConnectionOfAReturnedServer",
 		},
 	}...)
 }
