@@ -67,6 +67,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [A removal ignored files that were synced and not yet committed](removal-and-uncommitted-files.md)
 - [Full disks and lost blocks](full-disks.md)
 - [No write on a disk that may be a missing mount](provisional-disks.md)
+- [The known losses and wrong answers of 0.6.0](known-losses-of-0.6.0.md)
 - [The rate of repair](repair-rate.md)
 - [Replica sets from a ring of copysets](copysets.md)
 - [Keeping copies in distinct racks](rack-placement.md)
