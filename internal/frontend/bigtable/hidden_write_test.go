@@ -1,6 +1,7 @@
 package bigtable
 
 import (
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
@@ -200,7 +201,11 @@ func TestWriteIsRefusedBelowAPendingServerTimestamp(t *testing.T) {
 					requireStatus(t, codes.InvalidArgument, hiddenText, <-results)
 				}
 				require.NoError(t, <-pendingResults)
-				require.Len(t, f.readValues(t, ""), 1)
+				expectedValue := "server"
+				if name == "increment" {
+					expectedValue = string(binary.BigEndian.AppendUint64(nil, 1))
+				}
+				require.Equal(t, []string{expectedValue}, f.readValues(t, ""))
 			})
 		})
 	}
