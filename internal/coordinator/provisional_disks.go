@@ -130,11 +130,18 @@ func (t *tracker) listDiskRemedies() []string {
 	return remedies
 }
 
-// describeHiddenDisks returns a cause and its remedy if enough servers for every copy of a write have returned to
-// earlier directories. The writes are then in their later ones, which an accepted loss would give up.
+// describeHiddenDisks returns a cause and its remedy if a server has returned to earlier directories, and enough servers for
+// every copy of a write are provisional or absent. The last copy can then be in its later ones, which an accepted loss would give up.
 func (t *tracker) describeHiddenDisks() []string {
-	returned := slices.DeleteFunc(listProvisionalServers(t.directory.ListServers()), func(server *pb.Server) bool { return !server.HasEarlierDisks() })
-	if placement.CountMachines(returned, (*pb.Server).GetLive) < placement.ReplicaCount {
+	servers := t.directory.ListServers()
+	returned := slices.DeleteFunc(listProvisionalServers(servers), func(server *pb.Server) bool { return !server.HasEarlierDisks() })
+	machineIDs := map[string]bool{}
+	for _, server := range servers {
+		if !server.Live || server.IsProvisional() {
+			machineIDs[server.MachineId] = true
+		}
+	}
+	if len(returned) == 0 || len(machineIDs) < placement.ReplicaCount {
 		return nil
 	}
 	var serverIDs []uint64

@@ -26,6 +26,10 @@ func TestOnlyAMissingMountKeepsAnEmptyDirectoryProvisional(t *testing.T) {
 		"unmounted below a volume": {procfs.MountInfo{MountPoint: path, Root: "/regiondb"}, procfs.MountInfo{MountPoint: path, Root: "/host/disk/regiondb"}, true},
 		"replaced":                 {ownDisk, ownDisk, false},
 		"replaced volume":          {procfs.MountInfo{MountPoint: path, Root: "/volumes/1"}, procfs.MountInfo{MountPoint: path, Root: "/volumes/2"}, false},
+		"unmounted subvolume":      {newSubvolumeMount(path, "/@data", "/regiondb"), newSubvolumeMount(path, "/@", "/host/disk/regiondb"), true},
+		"replaced subvolume":       {newSubvolumeMount(path, "/@data", "/regiondb"), newSubvolumeMount(path, "/new/@data", "/regiondb"), false},
+		"replaced subpath":         {procfs.MountInfo{MountPoint: path, Root: "/volumes/1/regiondb"}, procfs.MountInfo{MountPoint: path, Root: "/volumes/2/regiondb"}, false},
+		"first volume":             {procfs.MountInfo{MountPoint: "/other", Root: "/"}, procfs.MountInfo{MountPoint: path, Root: "/host" + path}, false},
 		"first disk of its own":    {procfs.MountInfo{MountPoint: "/other", Root: "/"}, ownDisk, false},
 	} {
 		for _, journalDirectory := range []string{"", path} {
@@ -62,6 +66,11 @@ func TestOnlyAMissingMountKeepsAnEmptyDirectoryProvisional(t *testing.T) {
 	}
 }
 
+// newSubvolumeMount returns a bind mount of a directory in a subvolume of btrfs.
+func newSubvolumeMount(mountPoint, subvolume, directory string) procfs.MountInfo {
+	return procfs.MountInfo{MountPoint: mountPoint, Root: subvolume + directory, SuperOptions: map[string]string{"subvol": subvolume}}
+}
+
 // requireUnmounted checks that the cluster serves without the server, and that a rolling restart ends there.
 func (f *fixture) requireUnmounted(name, path string) {
 	time.Sleep(time.Minute)
@@ -73,20 +82,54 @@ func (f *fixture) requireUnmounted(name, path string) {
 	require.Len(f.t, f.writeProbeRows(), 2)
 }
 
+var laterDirectories = directories{"/data", "/empty-journal"}
+
+// writeRowsOnLaterDirectories moves one server at a time, and kills all after the writes.
 // The servers know no mounts here, as after an upgrade from release 0.6.0, or with another --journal-dir.
+func (d *directoryFixture) writeRowsOnLaterDirectories() {
+	d.next = laterDirectories
+	for _, name := range d.names {
+		require.NoError(d.t, d.StopServer(name))
+		d.StartServer(name)
+		d.waitUntilHealthy()
+	}
+	d.writeRows("in the mount points")
+	d.stopServers(false)
+}
+
+func TestNoLossIsAcceptedWhileALastCopyMayBeInALaterDirectory(t *testing.T) {
+	emptyDirectories := directories{"/other-data", "/other-journal"}
+	// The servers after those of starts are absent.
+	for name, starts := range map[string][]directories{
+		"two returned, one absent": {originalDirectories, originalDirectories, laterDirectories},
+		"two returned, two absent": {originalDirectories, originalDirectories},
+		"two returned, two empty":  {originalDirectories, originalDirectories, emptyDirectories, emptyDirectories},
+		"one returned, two absent": {originalDirectories, laterDirectories},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDirectoryCluster(t, func(t *testing.T, d *directoryFixture) {
+				d.writeRowsOnLaterDirectories()
+				for index, next := range starts {
+					d.next = next
+					d.StartServer(d.names[index])
+				}
+				time.Sleep(10 * time.Second)
+				require.False(t, d.getStatus().GetProposal().GetDeclaration().GetAcceptDataLoss())
+				require.ErrorContains(t, d.declareGone(true, d.names...), "have returned to earlier directories")
+				d.stopServers(false)
+				require.Zero(t, d.startServers(len(d.names), laterDirectories))
+				d.waitUntilHealthy()
+				d.requireRows()
+			})
+		})
+	}
+}
+
 func TestReturnToEarlierDirectoriesAcceptsNoLossOfTheLaterOnes(t *testing.T) {
 	for _, areLaterLost := range []bool{false, true} {
 		t.Run(fmt.Sprintf("areLaterLost=%t", areLaterLost), func(t *testing.T) {
 			runDirectoryCluster(t, func(t *testing.T, d *directoryFixture) {
-				mountPoints := directories{"/data", "/empty-journal"}
-				d.next = mountPoints
-				for _, name := range d.names {
-					require.NoError(t, d.StopServer(name))
-					d.StartServer(name)
-					d.waitUntilHealthy()
-				}
-				d.writeRows("in the mount points")
-				d.stopServers(false)
+				d.writeRowsOnLaterDirectories()
 				require.Zero(t, d.startServers(0, originalDirectories))
 				time.Sleep(10 * time.Second)
 				require.Nil(t, d.getStatus().Proposal)
@@ -95,7 +138,7 @@ func TestReturnToEarlierDirectoriesAcceptsNoLossOfTheLaterOnes(t *testing.T) {
 				require.ErrorContains(t, d.declareGone(true, d.names...), "have returned to earlier directories")
 				d.stopServers(false)
 				if !areLaterLost {
-					require.Zero(t, d.startServers(len(d.names), mountPoints))
+					require.Zero(t, d.startServers(len(d.names), laterDirectories))
 					d.waitUntilHealthy()
 					d.requireRows()
 					return

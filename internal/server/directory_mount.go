@@ -27,7 +27,9 @@ func (s *Server) findMount(directory string) (found *pb.DirectoryMount) {
 		mountPoint := mountPathDecoder.Replace(mount.MountPoint)
 		relativePath, err := filepath.Rel(mountPoint, cmp.Or(resolvedPath, path))
 		if err == nil && filepath.IsLocal(relativePath) && len(mountPoint) >= len(found.GetMountPoint()) {
-			found = &pb.DirectoryMount{Path: path, MountPoint: mountPoint, FileSystemPath: filepath.Join(mountPathDecoder.Replace(mount.Root), relativePath)}
+			// A subvolume of btrfs is mounted like a file system, so its name is in no path of a container's host.
+			root := mountPathDecoder.Replace(strings.TrimPrefix(mount.Root, mount.SuperOptions["subvol"]))
+			found = &pb.DirectoryMount{Path: path, MountPoint: mountPoint, FileSystemPath: filepath.Join("/", root, relativePath)}
 		}
 	}
 	if !utf8.ValidString(found.GetPath() + found.GetMountPoint() + found.GetFileSystemPath()) {

@@ -124,6 +124,10 @@ func (s *Server) claimJournal(ctx context.Context, claimed identity, stored *ide
 	// that each start creates, and with it what its processes acknowledged.
 	if claimed.CreationRevision = stored.CreationRevision; stored.ID != 0 && len(journalNames) > 0 {
 		claimed.ID = stored.ID
+	} else if stored.ID != 0 { // With its former revision, an emptied directory would count as an earlier one.
+		if claimed.CreationRevision, err = s.metastore.ReadRevision(ctx); err != nil {
+			return logstore.DiskIdentity{}, err
+		}
 	}
 	if claimed == *stored {
 		return claimed.DiskIdentity, nil

@@ -34,8 +34,9 @@ func (s *Server) FindUnmountedDirectory() string {
 
 // isOutside reports whether m has the path of former, but lacks its mount. In a container or a
 // service's namespace, a bind mount stays, and its source then includes the path of the missing mount point.
+// The root file system is never missing.
 func (m *DirectoryMount) isOutside(former *DirectoryMount) bool {
-	if m == nil || former == nil || m.Path != former.Path {
+	if m == nil || former == nil || m.Path != former.Path || former.MountPoint == "/" {
 		return false
 	}
 	return m.MountPoint != former.MountPoint && strings.HasPrefix(former.MountPoint, strings.TrimSuffix(m.MountPoint, "/")+"/") ||

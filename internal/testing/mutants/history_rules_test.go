@@ -19,6 +19,11 @@ var historyMutants = []mutant{
 		"coordinator", "ReturnToEarlierDirectories",
 	},
 	{
+		"an absent server counts beside hidden directories",
+		"coordinator/provisional_disks.go", "if !server.Live || server.IsProvisional() {", "if server.IsProvisional() {",
+		"coordinator", "NoLossIsAcceptedWhileALastCopy",
+	},
+	{
 		"a consumer checks each new epoch of its source",
 		"frontend/consumer/history.go", "return !isAccepted", "return !isAccepted && false",
 		"frontend/replicate", "RestartOfTheSourceAwaitsItsHistory",
