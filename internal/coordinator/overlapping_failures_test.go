@@ -57,7 +57,7 @@ func TestRackFailureSoonAfterAnEvictionFindsEveryStandby(t *testing.T) {
 		for f.getLeaderCounters().FenceCount.Load() == 0 {
 			time.Sleep(time.Millisecond)
 		}
-		time.Sleep(500 * time.Millisecond)
+		time.Sleep(350 * time.Millisecond)
 		f.isolateServers(f.ListRackServers("d")...)
 		defer f.Fabric.Heal()
 		time.Sleep(time.Second)
@@ -85,6 +85,42 @@ func TestRecoveryPromotesTheStandbysOfACrowdedSuccessor(t *testing.T) {
 		f.killOwner("server-2")
 		require.Zero(t, replays.count.Load())
 		require.Greater(t, f.countRoutesOf("server-1"), limit)
+	})
+}
+
+// takeoverTimer is a log handler that keeps the longest time in which a successor has opened its regions.
+type takeoverTimer struct {
+	*replayCounter
+	mutex       sync.Mutex
+	maxDuration time.Duration
+}
+
+func (h *takeoverTimer) WithAttrs([]slog.Attr) slog.Handler { return h }
+
+func (h *takeoverTimer) Handle(_ context.Context, record slog.Record) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for attribute := range record.Attrs {
+		if record.Message == "took over regions" && attribute.Key == "duration" {
+			h.maxDuration = max(h.maxDuration, attribute.Value.Duration())
+		}
+	}
+	return nil
+}
+
+func TestPromotionTakesOneRoundTrip(t *testing.T) {
+	const roundTrip = 8 * time.Millisecond
+	timer := &takeoverTimer{replayCounter: newReplayCounter()}
+	runCluster(t, memcluster.Options{ServerCount: 24, HasSupervisors: true, Logger: slog.New(timer)}, 24*12, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		time.Sleep(3 * time.Second)
+		f.Fabric.SetDelay(roundTrip/2, roundTrip/2)
+		f.writeRows("not in the standbys")
+		f.killOwner("server-1")
+		timer.mutex.Lock()
+		defer timer.mutex.Unlock()
+		require.Positive(t, timer.maxDuration)
+		require.LessOrEqual(t, timer.maxDuration, roundTrip)
 	})
 }
 

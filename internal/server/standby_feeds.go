@@ -261,7 +261,7 @@ func (f *standbyFeeder) sendUpdates(ctx context.Context, successorID uint64, fee
 	s := f.owner.server
 	next := successorLink{callTime: time.Now(), logPosition: f.owner.log.GetDurablePosition()}
 	isDue := next.logPosition != previous.logPosition || time.Since(previous.callTime) >= feedKeepalive
-	request := &pb.UpdateStandbysRequest{}
+	request := &pb.UpdateStandbysRequest{LogServerIds: f.owner.log.ListOpenServers()}
 	var updatedFeeds []*region.Feed
 	var limit openingLimit
 	for _, feed := range feeds {

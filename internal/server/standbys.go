@@ -19,6 +19,7 @@ func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysR
 	if s.current.Load().isStopping.Load() {
 		return nil, errStopping
 	}
+	s.logReader.ConnectToServers(request.LogServerIds)
 	response := &pb.UpdateStandbysResponse{}
 	for _, update := range request.Updates {
 		if err := ctx.Err(); err != nil { // The owner sends the updates again.

@@ -152,8 +152,11 @@ func (x *StandbyUpdate) GetAcknowledgedNumber() uint64 {
 }
 
 type UpdateStandbysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Updates       []*StandbyUpdate       `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Updates []*StandbyUpdate       `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	// The servers of the open segments of the owner's log, from which a promotion reads its end.
+	// The successor connects to them in advance. Releases up to 0.6.0 neither send nor read this.
+	LogServerIds  []uint64 `protobuf:"varint,2,rep,packed,name=log_server_ids,json=logServerIds,proto3" json:"log_server_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +194,13 @@ func (*UpdateStandbysRequest) Descriptor() ([]byte, []int) {
 func (x *UpdateStandbysRequest) GetUpdates() []*StandbyUpdate {
 	if x != nil {
 		return x.Updates
+	}
+	return nil
+}
+
+func (x *UpdateStandbysRequest) GetLogServerIds() []uint64 {
+	if x != nil {
+		return x.LogServerIds
 	}
 	return nil
 }
@@ -256,9 +266,10 @@ const file_regiondb_v1_standby_proto_rawDesc = "" +
 	"\flog_position\x18\b \x01(\x04R\vlogPosition\x12\x19\n" +
 	"\bhot_keys\x18\t \x03(\fR\ahotKeys\x12/\n" +
 	"\x13acknowledged_number\x18\n" +
-	" \x01(\x04R\x12acknowledgedNumber\"M\n" +
+	" \x01(\x04R\x12acknowledgedNumber\"s\n" +
 	"\x15UpdateStandbysRequest\x124\n" +
-	"\aupdates\x18\x01 \x03(\v2\x1a.regiondb.v1.StandbyUpdateR\aupdates\"H\n" +
+	"\aupdates\x18\x01 \x03(\v2\x1a.regiondb.v1.StandbyUpdateR\aupdates\x12$\n" +
+	"\x0elog_server_ids\x18\x02 \x03(\x04R\flogServerIds\"H\n" +
 	"\x16UpdateStandbysResponse\x12.\n" +
 	"\x13rejected_region_ids\x18\x01 \x03(\x04R\x11rejectedRegionIdsB6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
 

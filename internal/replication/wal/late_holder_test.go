@@ -39,6 +39,17 @@ func TestReadFromASoleHolderFailsAtItsFence(t *testing.T) {
 	})
 }
 
+func TestShortReadSoonLeavesALateHolder(t *testing.T) {
+	runCluster(t, 5, 1, func(c *testCluster) {
+		request, holders := c.recoverSmallLog()
+		c.fabric.Isolate(holders[0].name)
+		startTime := time.Now()
+		_, _, err := c.coordinator.readChunk(c.Context(), logstore.ReadLog, []uint64{holders[0].record.Id, holders[1].record.Id}, request)
+		require.NoError(c, err)
+		require.Less(c, time.Since(startTime), 2*minHedgeDelay)
+	})
+}
+
 func TestLogIsReadFromASlowHolderLast(t *testing.T) {
 	runCluster(t, 5, 1, func(c *testCluster) {
 		request, holders := c.recoverSmallLog()

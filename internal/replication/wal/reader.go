@@ -20,9 +20,11 @@ import (
 const (
 	// prefetchSegmentCount is the most segments that a replay, or a group of them, fetches at once.
 	prefetchSegmentCount = 8
-	// hedgeDelay is how long a read waits before it also asks the next server.
-	hedgeDelay  = 300 * time.Millisecond
-	readTimeout = 10 * time.Second
+	// A read also asks the next server after minHedgeDelay and the time for its range at
+	// hedgeBytesPerMillisecond, and at the latest after hedgeDelay.
+	minHedgeDelay, hedgeDelay = 20 * time.Millisecond, 300 * time.Millisecond
+	hedgeBytesPerMillisecond  = 16 << 10
+	readTimeout               = 10 * time.Second
 	// A request for one region's records costs about as much as the transfer of requestCostBytes.
 	requestCostBytes = 32 << 10
 	// No range above maxSharedBytes is fetched once for all regions.
@@ -52,6 +54,16 @@ func NewReader(environment Environment, limiter *processors.Limiter) *Reader {
 	return &Reader{
 		environment: environment, limiter: limiter, stateReads: &singleflight.Group{}, chunks: logstore.NewChunkCache(sharedCacheBytes),
 		concurrentSegmentCount: prefetchSegmentCount,
+	}
+}
+
+// ConnectToServers dials, in the background, those of serverIDs that are live and have no connection.
+// A dial would add three round trips to a replay's first read.
+func (r *Reader) ConnectToServers(serverIDs []uint64) {
+	for _, serverID := range serverIDs {
+		if server := r.environment.Directory.GetServer(serverID); server.GetLive() {
+			r.environment.Pool.GetClient(server.PeerAddress).StartDial()
+		}
 	}
 }
 
@@ -267,7 +279,7 @@ func (s segmentRecords) applyRecords(fragments *assembler, apply func(sequence u
 type readLogFunc func(context.Context, *rpc.Client, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 
 // readChunk returns the first successful reply and its server. It asks the healthy servers first, and
-// one more after each failure, after hedgeDelay, and when the last one is fenced. The fence of a sole holder fails the read.
+// one more after each failure, after the hedge's delay, and when the last one is fenced. The fence of a sole holder fails the read.
 func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverIDs []uint64, request *pb.ReadLogRequest) (*pb.ReadLogResponse, uint64, error) {
 	type readResult struct {
 		serverID uint64
@@ -278,6 +290,7 @@ func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverI
 	defer cancel()
 	results := make(chan readResult, len(serverIDs))
 	remainingIDs := serverIDs
+	delay := min(minHedgeDelay+time.Duration((request.EndPosition-request.StartPosition)/hedgeBytesPerMillisecond)*time.Millisecond, hedgeDelay)
 	awaitError := &AwaitError{
 		Incarnation: request.Incarnation, ServerIDs: slices.Sorted(slices.Values(serverIDs)), isCorrupt: true, position: request.StartPosition,
 	}
@@ -298,7 +311,7 @@ func (e Environment) readChunk(ctx context.Context, readLog readLogFunc, serverI
 				response, err := e.readFromServer(readContext, readLog, serverID, request)
 				results <- readResult{serverID, response, err}
 			}(remainingIDs[0])
-			remainingIDs, hedge = remainingIDs[1:], time.After(hedgeDelay)
+			remainingIDs, hedge = remainingIDs[1:], time.After(delay)
 		}
 		select {
 		case result := <-results:

@@ -433,7 +433,7 @@ func TestReplayLeavesASilentServerAtItsFence(t *testing.T) {
 			time.AfterFunc(10*time.Millisecond, func() { c.fenceNode(silent) })
 			startTime := time.Now()
 			require.Len(c, log.requireRecovery(), 10)
-			require.Less(c, time.Since(startTime), hedgeDelay/2)
+			require.Less(c, time.Since(startTime), minHedgeDelay)
 			time.Sleep(hedgeDelay)
 		})
 	}

@@ -29,6 +29,16 @@ var standbyMutants = []mutant{
 		"coordinator", "RackFailureSoonAfterAnEvictionFindsEveryStandby",
 	},
 	{
+		"a successor is connected to the servers of its owner's log",
+		"server/standbys.go", "ConnectToServers(request.LogServerIds)", "ConnectToServers(nil)",
+		"coordinator", "PromotionTakesOneRoundTrip",
+	},
+	{
+		"a short read of a log soon asks the next holder",
+		"replication/wal/reader.go", "time.After(delay)", "time.After(max(delay, hedgeDelay))",
+		"replication/wal", "ShortReadSoonLeavesALateHolder",
+	},
+	{
 		"a recovery awaits restarts only if most servers have restarted",
 		"coordinator/reassignment.go", "2*runningCount <= len(candidates)", "runningCount >= 0",
 		"coordinator", "ReturnOfARackDelaysNoRecovery",
