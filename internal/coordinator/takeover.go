@@ -100,12 +100,13 @@ func (r *reassignment) announcePlan(finalLog *pb.LogState) {
 		region.Route.MoveId = moveID
 		regionsByOwner[region.Route.Incarnation] = append(regionsByOwner[region.Route.Incarnation], region)
 	}
+	activationMoveID := queryCluster(r.recovery.tracker, func(c clusterView) uint64 { return c.Activations[r.incarnation].GetMoveId() })
 	for owner, regions := range regionsByOwner {
 		r.recovery.tasks.goroutines.Go(func() {
 			ctx, cancel := context.WithTimeout(r.recovery.tasks.ctx, unreachableTimeout)
 			defer cancel()
 			for _, batch := range divideIntoBatches(regions) {
-				takeover := &pb.Takeover{FailedIncarnation: r.incarnation, FinalLog: finalLog}
+				takeover := &pb.Takeover{FailedIncarnation: r.incarnation, FinalLog: finalLog, ActivationMoveId: activationMoveID}
 				for _, region := range regions[batch.start:batch.end] {
 					takeover.Routes, takeover.Manifests = append(takeover.Routes, region.Route), append(takeover.Manifests, region.Manifest)
 					takeover.ManifestRevisions = append(takeover.ManifestRevisions, region.ManifestRevision)

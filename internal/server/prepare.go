@@ -16,7 +16,8 @@ import (
 // preparedLifetime is how long a speculative replay waits for its assignment.
 const preparedLifetime = 5 * time.Second
 
-// preparedRegion is a region that began to load before it was assigned.
+// preparedRegion is a region that began to load before it was assigned. While it is in
+// incarnation.prepared, that mutex guards announcedRoute, manifestRevision and takeover.
 type preparedRegion struct {
 	// announcedRoute is what a move or a takeover is storing together with manifest.
 	announcedRoute *pb.Route
@@ -34,6 +35,15 @@ type preparedRegion struct {
 func (p *preparedRegion) isStoredWith(route *pb.Route) bool {
 	announced := p.announcedRoute
 	return announced.MoveId != 0 && announced.MoveId == route.MoveId && announced.Epoch == route.Epoch && announced.Incarnation == route.Incarnation
+}
+
+// isLoadedAs reports whether p has the content of next, which a later attempt of the same recovery has announced.
+func (p *preparedRegion) isLoadedAs(next *preparedRegion) bool {
+	if p.takeover == nil || next.takeover == nil || next.takeover.FinalLog != nil {
+		return false
+	}
+	isLogStored := p.announcedRoute.MoveId == next.takeover.ActivationMoveId || p.takeover.FinalLog == nil
+	return isLogStored && p.announcedRoute.Epoch == next.announcedRoute.Epoch && proto.Equal(p.manifest, next.manifest)
 }
 
 // prepareRegions receives the calls of a move's owner, and those of a recovery.
@@ -81,16 +91,21 @@ func (n *incarnation) prepareRegions(routes []*pb.Route, manifests []*pb.Manifes
 func (n *incarnation) startPreparation(prepared *preparedRegion, loader regionLoader) {
 	// The assignment may have overtaken the request, and consumed the standby.
 	regionID := prepared.announcedRoute.RegionId
-	_, isOpening := n.opening[regionID]
-	if !isOpening && n.regionsByID.Get(regionID) == nil && n.prepared[regionID] == nil && n.ctx.Err() == nil {
+	if _, isOpening := n.opening[regionID]; isOpening || n.regionsByID.Get(regionID) != nil || n.ctx.Err() != nil {
+		return
+	}
+	if earlier := n.prepared[regionID]; earlier == nil {
 		n.prepared[regionID], prepared.loaded = prepared, make(chan struct{})
-		n.tasks.Go(func() { n.retainPreparedRegion(prepared, loader) })
+		ownerless := proto.CloneOf(prepared.announcedRoute)
+		ownerless.Incarnation = 0
+		n.tasks.Go(func() { n.retainPreparedRegion(prepared, ownerless, loader) })
+	} else if earlier.isLoadedAs(prepared) {
+		// A successor that was too slow for the activation then opens the region without reading the metastore.
+		earlier.announcedRoute, earlier.manifestRevision, earlier.takeover = prepared.announcedRoute, prepared.manifestRevision, prepared.takeover
 	}
 }
 
-func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, loader regionLoader) {
-	ownerless := proto.CloneOf(prepared.announcedRoute)
-	ownerless.Incarnation = 0
+func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, ownerless *pb.Route, loader regionLoader) {
 	opened, err := loader.loadRegion(n.ctx, ownerless, prepared.manifest)
 	prepared.opened = opened
 	close(prepared.loaded)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -204,8 +205,62 @@ func TestTakeoverYieldsToALaterStateOfTheLogAndKeepsTheStandby(t *testing.T) {
 	})
 }
 
+func TestLateSuccessorOpensItsRegionsWithoutARead(t *testing.T) {
+	var refusesReads atomic.Bool
+	interceptor := func(_ context.Context, txn *metastore.Txn, commit commitFunc) (*metastore.TxnResult, error) {
+		if findFinalLogKey(txn) != "" {
+			refusesReads.Store(true)
+		}
+		if refusesReads.Load() && len(txn.Puts) > 0 {
+			time.Sleep(2 * time.Millisecond) // The announcement precedes the routes.
+		}
+		if refusesReads.Load() && len(txn.Puts) == 0 && slices.ContainsFunc(txn.Reads, func(key string) bool { return strings.HasPrefix(key, "manifest/") }) {
+			return nil, errors.New("the test refuses reads of manifests")
+		}
+		return commit()
+	}
+	runCluster(t, memcluster.Options{HasSupervisors: true, Interceptor: interceptor}, func(t *testing.T, f *fixture) {
+		f.StartServer("server-5") // The copy of the log's end then needs no late server.
+		expectedRows := f.putRows(20, "fed")
+		require.NoError(t, f.table.MoveRegion(t.Context(), formatCounterKey(0), "server-1"))
+		for index := 1; index < len(expectedRows); index++ {
+			require.NoError(t, f.table.SplitRegion(t.Context(), formatCounterKey(index)))
+		}
+		time.Sleep(10 * time.Second) // The standbys of the move and the splits expire.
+		expectedRows = f.putRows(len(expectedRows), "logged")
+		incarnation, names := f.findServerRecord("server-1").Incarnation, slices.Sorted(maps.Keys(f.Servers))
+		late := names[slices.IndexFunc(names, func(name string) bool { return f.getMetric(name, "standbys") > 0 })]
+		f.DelayLinks(late, coordinatorNames, 50*time.Millisecond)
+		f.KillServer("server-1")
+		time.Sleep(160 * time.Millisecond)
+		f.DelayLinks(late, coordinatorNames, 0) // It would be evicted.
+		startTime := time.Now()
+		require.Equal(t, expectedRows, f.scanTable())
+		require.Less(t, time.Since(startTime), time.Second)
+		require.NotEmpty(t, f.Servers[late].GetCatalog().ListRoutesOf(f.findServerRecord(late).Incarnation, 0))
+
+		entry, err := metastore.GetEntry(t.Context(), f.Metastore, metastore.FormatKey("activation/", incarnation))
+		require.NoError(t, err)
+		activation := &pb.Activation{}
+		require.NoError(t, metastore.DecodeValue(entry, activation))
+		require.NotEmpty(t, activation.Entries)
+		for _, activated := range activation.Entries {
+			require.NotEqual(t, f.findServerRecord(late).Id, activated.ServerId)
+		}
+		// The commit needs the revision of the stored manifest.
+		require.NoError(t, f.table.Flush(t.Context()))
+	})
+}
+
+// At version 3, the recovery announces its plan without a state of the log.
 func TestSuccessorDiscardsATakeoverWhoseLogEndsElsewhere(t *testing.T) {
-	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+	for _, version := range []clusterversion.Version{clusterversion.V3, 0} {
+		t.Run(fmt.Sprint("ClusterVersion=", version), func(t *testing.T) { announceWrongLogEnd(t, version) })
+	}
+}
+
+func announceWrongLogEnd(t *testing.T, version clusterversion.Version) {
+	runCluster(t, memcluster.Options{ClusterVersion: version}, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "logged"))
 		owner, successor := f.findOwner("r"), f.findServerRecord(f.waitForSuccessor())
 		route := f.Servers[owner].GetCatalog().FindTargetRoute(f.newTarget("r"))

@@ -287,8 +287,11 @@ type Takeover struct {
 	Manifests []*Manifest `protobuf:"bytes,4,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// One for each of routes. An activation leaves these revisions of the manifests as they are.
 	ManifestRevisions []int64 `protobuf:"varint,5,rep,packed,name=manifest_revisions,json=manifestRevisions,proto3" json:"manifest_revisions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The move_id of the stored Activation of failed_incarnation, or zero. It proves that the final_log
+	// which was announced with that id is stored. Releases up to 0.6.0 neither send nor read this.
+	ActivationMoveId uint64 `protobuf:"varint,6,opt,name=activation_move_id,json=activationMoveId,proto3" json:"activation_move_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
@@ -354,6 +357,13 @@ func (x *Takeover) GetManifestRevisions() []int64 {
 		return x.ManifestRevisions
 	}
 	return nil
+}
+
+func (x *Takeover) GetActivationMoveId() uint64 {
+	if x != nil {
+		return x.ActivationMoveId
+	}
+	return 0
 }
 
 // MoveRegionRequest asks the owner to hand a region to another server.
@@ -1938,13 +1948,14 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x12\x1b\n" +
 	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\x121\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\x121\n" +
-	"\btakeover\x18\x04 \x01(\v2\x15.regiondb.v1.TakeoverR\btakeover\"\xfd\x01\n" +
+	"\btakeover\x18\x04 \x01(\v2\x15.regiondb.v1.TakeoverR\btakeover\"\xab\x02\n" +
 	"\bTakeover\x12-\n" +
 	"\x12failed_incarnation\x18\x01 \x01(\x04R\x11failedIncarnation\x122\n" +
 	"\tfinal_log\x18\x02 \x01(\v2\x15.regiondb.v1.LogStateR\bfinalLog\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x123\n" +
 	"\tmanifests\x18\x04 \x03(\v2\x15.regiondb.v1.ManifestR\tmanifests\x12-\n" +
-	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\"\xc5\x01\n" +
+	"\x12manifest_revisions\x18\x05 \x03(\x03R\x11manifestRevisions\x12,\n" +
+	"\x12activation_move_id\x18\x06 \x01(\x04R\x10activationMoveId\"\xc5\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +

@@ -24,6 +24,16 @@ var takeoverMutants = []mutant{
 		"server", "WhoseLogEndsElsewhere",
 	},
 	{
+		"takeover: only the stored activation confirms an announced log",
+		"server/prepare.go", "p.announcedRoute.MoveId == next.takeover.ActivationMoveId", "true",
+		"server", "WhoseLogEndsElsewhere",
+	},
+	{
+		"takeover: a late successor reads no manifest",
+		"coordinator/takeover.go", "ActivationMoveId: activationMoveID}", "ActivationMoveId: 0 * activationMoveID}",
+		"server", "LateSuccessorOpensItsRegionsWithoutARead",
+	},
+	{
 		"takeover: the checked log must end as announced",
 		"replication/wal/reader.go", "&& state.ClosedPosition == assumed.GetClosedPosition()", "",
 		"server", "WhoseLogEndsElsewhere",
