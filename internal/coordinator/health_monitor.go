@@ -22,6 +22,8 @@ const (
 	impairedReportInterval = time.Second
 	// impairmentExclusion is how long after its last impairment a server receives no regions.
 	impairmentExclusion = time.Minute
+	// flappingExclusion is the same after a repeated stall. Owners then have standbys on it again, which a recovery must use.
+	flappingExclusion = 5 * time.Second
 	// unreachableTimeout is how long a live server may leave its reports unanswered before
 	// that counts as an impairment.
 	unreachableTimeout = 8 * time.Second
@@ -127,7 +129,7 @@ func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 func (h *healthMonitor) startFence(server *pb.Server, cause string) {
 	h.tasks.startTask(recoveryTask, server.Incarnation, func(ctx context.Context, incarnation uint64) error {
 		if cause == silenceCause || cause == stopCause { // A process that was only paused registers again.
-			h.loads.isFlapping.Set(server.ProcessId, h.loads.isUnproven.Get(server.ProcessId), maxUnprovenDuration)
+			h.loads.isFlapping.Set(server.ProcessId, h.loads.isUnproven.Get(server.ProcessId), flappingExclusion)
 			h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)
 		}
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.FenceTime = time.Now() })

@@ -21,7 +21,7 @@ type loadModel struct {
 	// wasImpaired holds, by server id, those that must not receive regions yet.
 	wasImpaired syncutil.ExpiringMap[uint64, bool]
 	// isUnproven holds, by process id, those that have stalled and have not shown their speed since.
-	// isFlapping holds those of them that were fenced again meanwhile.
+	// isFlapping holds those of them that were fenced again a moment ago.
 	isUnproven, isFlapping syncutil.ExpiringMap[uint64, bool]
 }
 

@@ -171,7 +171,6 @@ func TestServerThatIsFencedRepeatedlyGetsNoRegionsOfOthers(t *testing.T) {
 		f.stallServer("server-2")
 		f.stallServer("server-2")
 		removeLatency := f.injectLatency(newLinkFault(10*time.Millisecond), "server-2")
-		time.Sleep(5 * time.Second)
 		f.KillServer("server-3")
 		f.waitUntil("its regions are reassigned", func() bool { return f.countRoutesOf("server-3") == 0 })
 		require.Zero(t, f.countRoutesOf("server-2"))
