@@ -31,7 +31,7 @@ func (h *healthMonitor) readmitServer(ctx context.Context, server *pb.Server, ca
 	if !h.tracker.directory.GetServer(server.Id).IsDemoted() {
 		return nil
 	}
-	h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)
+	h.loads.markUnproven(server.ProcessId)
 	h.events.recordEvent("healthy", server.Name, "%s is no longer evicted: %s", server.Name, cause)
 	defer h.changed.NotifyAll() // The next decision evicts the slower server.
 	return h.setDemotionCause(ctx, server, "")

@@ -130,7 +130,7 @@ func (h *healthMonitor) startFence(server *pb.Server, cause string) {
 	h.tasks.startTask(recoveryTask, server.Incarnation, func(ctx context.Context, incarnation uint64) error {
 		if cause == silenceCause || cause == stopCause { // A process that was only paused registers again.
 			h.loads.isFlapping.Set(server.ProcessId, h.loads.isUnproven.Get(server.ProcessId), flappingExclusion)
-			h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)
+			h.loads.markUnproven(server.ProcessId)
 		}
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.FenceTime = time.Now() })
 		return h.recovery.recoverIncarnation(ctx, incarnation, cause)

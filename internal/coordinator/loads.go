@@ -21,8 +21,8 @@ type loadModel struct {
 	// wasImpaired holds, by server id, those that must not receive regions yet.
 	wasImpaired syncutil.ExpiringMap[uint64, bool]
 	// isUnproven holds, by process id, those that have stalled and have not shown their speed since.
-	// isFlapping holds those of them that were fenced again a moment ago.
-	isUnproven, isFlapping syncutil.ExpiringMap[uint64, bool]
+	// Of those, hasJustStalled holds the ones within evictionExemption, and isFlapping those that were fenced again a moment ago.
+	isUnproven, hasJustStalled, isFlapping syncutil.ExpiringMap[uint64, bool]
 }
 
 // newPlanner returns a planner over the current servers. Their loads include
@@ -63,6 +63,19 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 		}
 	}
 	return planning.NewPlanner(servers, candidates, regionCount)
+}
+
+// newRecoveryPlanner is newPlanner in which the unproven servers are not eligible, unless they are half of all. They
+// then receive only the regions whose standbys they have, because a slow machine takes seconds to replay a log.
+func (m *loadModel) newRecoveryPlanner(silentIncarnations ...uint64) *planning.Planner {
+	planner := m.newPlanner(silentIncarnations...)
+	unproven := slices.DeleteFunc(slices.Clone(planner.Eligible), func(c *planning.Candidate) bool { return !m.isUnproven.Get(c.ProcessId) })
+	if 2*len(unproven) < len(planner.Eligible) {
+		for _, candidate := range unproven {
+			candidate.IsEligible = false
+		}
+	}
+	return planner
 }
 
 // newCreationPlanner is newPlanner for the regions of a new table. If no server is

@@ -137,7 +137,7 @@ func (r *reassignment) updatePlan() {
 	r.publishProgress()
 	r.activationRevision = queryCluster(r.recovery.tracker, func(c clusterView) int64 { return c.Activations[r.incarnation].Revision })
 	regions := r.recovery.sampler.listRatedRegions(r.incarnation)
-	planner := r.recovery.loads.newPlanner(r.probes.listSilentOwners()...)
+	planner := r.recovery.loads.newRecoveryPlanner(r.probes.listSilentOwners()...)
 	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.recovery.tracker, func(c clusterView) bool { return c.isRestarting(planner.Candidates) }) {
 		// The regions stay out of the plan while their own server is down.
 		regions = slices.DeleteFunc(regions, func(region planning.RatedRegion) bool { return planner.IsUnreachable(region.Route.ServerId) })

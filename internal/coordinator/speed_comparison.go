@@ -23,8 +23,10 @@ const (
 	// It also ends after maxConfirmationCount times the metric's confirmationDuration, so that old rounds hide no change.
 	maxConfirmationCount = 3
 
-	// minStallCount responses of minStallLatency need no confirmationDuration, because such a server's queue may be growing.
+	// minStallCount responses of minStallLatency, and of stallFactor times the latency of the peers, need no
+	// confirmationDuration, because such a server's queue may be growing.
 	minStallCount   = 3
+	stallFactor     = 2 * slowFactor
 	minStallLatency = 100 * time.Millisecond
 )
 
@@ -156,9 +158,9 @@ func (c *comparison) addRound(round probeRound) (isSlow, isFinal bool) {
 
 // isConfirmed reports whether the late probes span the metric's confirmationDuration, or include minStallCount stalls.
 func (c *comparison) isConfirmed() bool {
-	stallCount := 0
+	stallCount, threshold := 0, c.metric.getThreshold(combinePeers(c.peers).latency, stallFactor)
 	for _, latency := range append([]time.Duration{c.triggerLatency}, c.lateLatencies...) {
-		if c.metric.isStall(latency) {
+		if c.metric.isStall(latency) && latency > threshold {
 			stallCount++
 		}
 	}

@@ -87,3 +87,12 @@ func TestRequestsMakeNoServerBusyThatRunsLessThanItsPeers(t *testing.T) {
 		require.Equal(t, isBusy, measurement{coreCount: coreCount, requestsPerSecond: 12_000}.isBusy(peers), "coreCount=%v", coreCount)
 	}
 }
+
+func TestThreeStallsSufficeOnlyFarAboveThePeers(t *testing.T) {
+	const stall = 150 * time.Millisecond
+	for peerLatency, expected := range map[time.Duration]bool{5 * time.Millisecond: true, 28 * time.Millisecond: false} {
+		c := comparison{metric: slowResponses, triggerLatency: stall}
+		isSlow, _ := c.addRound(probeRound{own: probeSeries{samples: []probeSample{{stall, stall}, {stall, stall}}}, peers: measurement{latency: peerLatency}})
+		require.Equal(t, expected, isSlow, "peerLatency=%v", peerLatency)
+	}
+}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,42 +44,51 @@ type speedMonitor struct {
 	readmissions syncutil.ExpiringMap[uint64, readmission]
 }
 
-// monitorSpeed probes a live incarnation until its fence.
+// monitorSpeed probes a live incarnation until its fence. A probation does not interrupt the
+// comparisons, because another server's recovery can give it regions at any time.
 func (m *speedMonitor) monitorSpeed(ctx context.Context, server *pb.Server) error {
-	for ctx.Err() == nil {
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, metric := range latencyMetrics {
+		monitors.Go(func() { m.monitorLatency(ctx, server, metric) })
+	}
+	for {
 		m.runStallChecks(ctx, server)
-		if !m.isDemoted(server) {
-			m.monitorLatencies(ctx, server)
-		} else if err := m.runReadmissionChecks(ctx, server); err != nil {
-			return err
+		if m.isDemoted(server) {
+			if err := m.runReadmissionChecks(ctx, server); err != nil {
+				return err
+			}
+		}
+		if !clock.WaitForTick(ctx, checkDuration) {
+			return nil
 		}
 	}
-	return nil
 }
 
 func (m *speedMonitor) isDemoted(server *pb.Server) bool {
 	return m.tracker.directory.GetServer(server.Id).IsDemoted()
 }
 
-// monitorLatencies monitors all metrics until server is demoted or ctx ends.
-func (m *speedMonitor) monitorLatencies(ctx context.Context, server *pb.Server) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	syncutil.CallEach(latencyMetrics, syncutil.Unlimited, func(metric *latencyMetric) (bool, error) {
-		defer cancel()
-		m.monitorLatency(ctx, server, metric)
-		return true, nil
-	})
+func (m *speedMonitor) hasRegions(server *pb.Server) bool {
+	return queryCluster(m.tracker, func(c clusterView) bool { return len(c.regionsByOwner[server.Incarnation]) > 0 })
 }
 
-// monitorLatency compares server with its peers after each slow probe, until it is demoted or ctx ends.
+// monitorLatency compares server with its peers after each slow probe, until ctx ends.
 func (m *speedMonitor) monitorLatency(ctx context.Context, server *pb.Server, metric *latencyMetric) {
 	for {
 		interval := metric.intervalFactor * m.tracker.directory.ScaleInterval(minProbeInterval, probeSpacing)
-		if !clock.Sleep(ctx, interval/2+rand.N(interval)) || m.isDemoted(server) {
+		if !clock.Sleep(ctx, interval/2+rand.N(interval)) {
 			return
 		}
+		if m.isDemoted(server) {
+			continue
+		}
 		m.connectForRecovery(ctx, server)
+		if m.health.loads.hasJustStalled.Get(server.ProcessId) && !m.hasRegions(server) {
+			continue
+		}
 		startTime := time.Now()
 		response, err := m.sendHedgedProbe(ctx, server, &pb.ProbeServerRequest{IncludesSync: metric.includesSync})
 		if latency := metric.getLatency(response, time.Since(startTime)); err == nil && latency > m.getProbeThreshold(metric) {

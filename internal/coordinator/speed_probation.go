@@ -26,8 +26,8 @@ const (
 	// stalled a machine often goes on. After maxUnprovenDuration only an eviction, with its limit, keeps them away.
 	stallCheckCount     = 4
 	maxUnprovenDuration = time.Minute
-	// After maxStallCheckDuration a failed check starts a comparison, so that a server that is still slow is evicted before that minute ends.
-	maxStallCheckDuration = 35 * time.Second
+	// Without regions, it is not evicted for evictionExemption. One that is still slow then is evicted before its regions return.
+	evictionExemption = 35 * time.Second
 	// A further eviction of a process needs relapseFactor times the last score, halved for each relapseHalfLife
 	// since its return. Without that decay, healthy machines would fill the limit where every host withholds time now and then.
 	relapseHalfLife     = 5 * time.Minute
@@ -52,6 +52,9 @@ func (r readmission) getNextScore(now time.Time) time.Duration {
 func (m *speedMonitor) newHealthCheck(ctx context.Context, server *pb.Server) func() (isHealthy bool) {
 	var peerCoreCount float64
 	return func() bool {
+		if m.hasRegions(server) { // Their clients would pay for the load.
+			peerCoreCount = 0
+		}
 		_, loadErr := sendProbe(ctx, m.caller, server, &pb.ProbeServerRequest{LoadCoreCount: peerCoreCount, LoadMilliseconds: uint32(checkDuration.Milliseconds())})
 		rounds, errs := syncutil.CallEach(latencyMetrics, syncutil.Unlimited, func(metric *latencyMetric) (probeRound, error) {
 			return m.runRound(ctx, server, metric, checkDuration)
@@ -69,27 +72,28 @@ func (m *speedMonitor) newHealthCheck(ctx context.Context, server *pb.Server) fu
 	}
 }
 
-// runStallChecks returns when server is not unproven, or is demoted, or ctx ends. It also returns when server fails a check
-// while it has regions, which another server's recovery can give it: only monitorLatency leads to an eviction.
+// runStallChecks returns when server is not unproven, or is demoted, or ctx ends.
 func (m *speedMonitor) runStallChecks(ctx context.Context, server *pb.Server) {
-	isUnproven, checkHealth, startTime := &m.health.loads.isUnproven, m.newHealthCheck(ctx, server), time.Now()
-	for passedCount := 0; isUnproven.Get(server.ProcessId) && !m.isDemoted(server) && ctx.Err() == nil; {
+	loads, checkHealth := m.health.loads, m.newHealthCheck(ctx, server)
+	for passedCount := 0; loads.isUnproven.Get(server.ProcessId) && !m.isDemoted(server) && ctx.Err() == nil; {
 		if !checkHealth() {
-			if len(m.tracker.listOwnedRegions(server.Incarnation)) > 0 {
-				return
-			}
-			if time.Since(startTime) > maxStallCheckDuration {
-				for _, metric := range latencyMetrics {
-					m.compareWithPeers(ctx, server, &comparison{metric: metric, triggerLatency: serverhealth.SevereLatency})
-				}
-			}
 			passedCount = 0
 			clock.Sleep(ctx, readmissionCheckInterval)
 		} else if passedCount++; passedCount == stallCheckCount {
-			isUnproven.Set(server.ProcessId, false, 0)
-			m.health.loads.isFlapping.Set(server.ProcessId, false, 0)
+			loads.markProven(server.ProcessId)
 		}
 	}
+}
+
+func (m *loadModel) markUnproven(processID uint64) {
+	m.isUnproven.Set(processID, true, maxUnprovenDuration)
+	m.hasJustStalled.Set(processID, true, evictionExemption)
+}
+
+func (m *loadModel) markProven(processID uint64) {
+	m.isUnproven.Set(processID, false, 0)
+	m.isFlapping.Set(processID, false, 0)
+	m.hasJustStalled.Set(processID, false, 0)
 }
 
 // runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends.

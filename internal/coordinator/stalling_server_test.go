@@ -181,6 +181,33 @@ func TestServerThatIsFencedRepeatedlyGetsNoRegionsOfOthers(t *testing.T) {
 	})
 }
 
+func TestServerThatHasJustStalledIsEvictedAtOnceWithRegionsOfOthers(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 60, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		defer f.injectLatency(newLinkFault(60*time.Millisecond), "server-2")()
+		f.stallServer("server-2")
+		time.Sleep(5 * time.Second)
+		f.KillServer("server-3")
+		f.waitUntil("it has regions", func() bool { return f.countRoutesOf("server-2") > 0 })
+		time.Sleep(900 * time.Millisecond)
+		require.True(t, f.isEvicted("server-2"))
+	})
+}
+
+func TestDisplacedServerReplaysNoLog(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 10}, 100, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		defer f.injectLatency(newLinkFault(10*time.Millisecond), "server-1")()
+		defer f.injectLatency(newLinkFault(13*time.Millisecond), "server-2")()
+		time.Sleep(20 * time.Second) // The owners move their standbys to other servers.
+		defer f.injectLatency(newLinkFault(70*time.Millisecond), "server-3")()
+		f.waitUntil("it is evicted", func() bool { return f.countRoutesOf("server-3") == 0 })
+		require.False(t, f.isEvicted("server-1"))
+		require.Zero(t, f.countRoutesOf("server-1"))
+		f.requireRows()
+	})
+}
+
 func TestRegionsReturnWithinAMinuteAfterAnyNumberOfStalls(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()

@@ -66,7 +66,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 //  1. The owner in the previous plan, which may have replayed the region already. planned may be nil.
 //  2. The region's own server, if it has restarted and is eligible.
 //  3. The server with the standby, whatever its load: any other would replay the log. That is the reported
-//     server if it is still eligible, and otherwise the successor among the holders of most of the files.
+//     server if it is active and not impaired, and otherwise the successor among the holders of most of the files.
 //  4. The choice of SelectOwner.
 //  5. The least loaded candidate that is not eligible, if possible one without a failed disk, and then one that is not impaired.
 func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest, planned *pb.Route) *Candidate {
@@ -78,7 +78,7 @@ func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest,
 		return owner
 	}
 	successor := p.Candidates[region.StandbyServerID]
-	if successor == nil || !successor.IsEligible {
+	if successor == nil || successor.IsImpaired || successor.State != pb.Server_STATE_ACTIVE {
 		holderIDs := slices.DeleteFunc(slices.Clone(manifest.ReplicaServerIds), func(serverID uint64) bool { return !placement.HoldsMostBytes(manifest, serverID) })
 		successor = p.Candidates[p.selectSuccessor(route.RegionId, p.servers[route.ServerId], holderIDs)]
 	}

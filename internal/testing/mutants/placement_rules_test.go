@@ -86,7 +86,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"a slow server that was silent is evicted once it has regions",
-		"coordinator/speed_probation.go", "len(m.tracker.listOwnedRegions(server.Incarnation)) > 0", "false",
+		"coordinator/speed_monitor.go", " && !m.hasRegions(server) {", " {",
 		"coordinator", "SlowServerThatWasSilentIsEvicted",
 	},
 	{

@@ -20,7 +20,7 @@ var speedMutants = []mutant{
 	},
 	{
 		"a displaced server shows its speed before its regions return",
-		"coordinator/eviction.go", "h.loads.isUnproven.Set(server.ProcessId, true, maxUnprovenDuration)", "",
+		"coordinator/eviction.go", "h.loads.markUnproven(server.ProcessId)", "",
 		"coordinator", "MuchSlowerServerDisplaces",
 	},
 	{
@@ -29,8 +29,13 @@ var speedMutants = []mutant{
 		"coordinator", "FencedRepeatedlyGetsNoRegions",
 	},
 	{
+		"an unproven server gets only the regions whose standbys it has",
+		"coordinator/loads.go", "2*len(unproven) < len(planner.Eligible)", "len(unproven) < 0",
+		"coordinator", "DisplacedServerReplaysNoLog",
+	},
+	{
 		"a server that stays slow after a silence is evicted",
-		"coordinator/speed_probation.go", "time.Since(startTime) > maxStallCheckDuration", "startTime.IsZero()",
+		"coordinator/speed_probation.go", "true, evictionExemption)", "true, maxUnprovenDuration+time.Second)",
 		"coordinator", "StaysSlowAfterASilence",
 	},
 }
