@@ -149,6 +149,15 @@ func (r *Run) searchSuffix(suffix *searchedSuffix) (index int, isFound bool) {
 	number := suffix.number
 	switch {
 	case !suffix.isValid:
+		// The end of a closed range is a key and a zero byte. Such a text directly follows its number.
+		if length := r.Format.GetLength(); r.Format != NoSuffix && len(suffix.text) > length {
+			if number, isValid := r.Format.parseSuffix(suffix.text[:length]); isValid {
+				if index, isFound = r.searchSuffix(&searchedSuffix{number: number, isValid: true}); isFound {
+					index++
+				}
+				return index, false
+			}
+		}
 		return r.Start + sort.Search(r.End-r.Start, func(distance int) bool { return suffix.isBelow(r.GetSuffix(r.Start + distance)) }), false
 	case r.Format == NoSuffix || number <= r.First:
 		return r.Start, r.Start < r.End && (r.Format == NoSuffix || number == r.First)
