@@ -113,7 +113,8 @@ func (b *Block) setLayout(layout []byte) {
 
 // Release leaves b without rows, and without references to its encoding.
 func (b *Block) Release() {
-	b.data, b.sharedPrefix, b.Columns, b.count, b.runCount = nil, nil, b.Columns[:0], 0, 0
+	b.Keys.Release()
+	b.Columns = b.Columns[:0]
 }
 
 // GetEncoding returns the bytes given to Reset.

@@ -43,6 +43,8 @@ type Keys struct {
 	runIndex            int
 	firstTick, stepTick int64
 	prefix              []byte
+
+	known knownHeader
 }
 
 // Reset points k at the result of KeyWriter.Finish, in a time that does not depend on the number of keys.
@@ -60,6 +62,7 @@ func (k *Keys) Reset(data []byte) error {
 func (k *Keys) readHeader(input *sectionReader, maxCount int) {
 	k.data, k.run.End, k.count = input.data, 0, input.readCount(1, maxCount)
 	k.runCount, k.sharedPrefix = input.readCount(1, min(k.count, MaxRunCount)), input.readBytes()
+	k.known.bytes, k.known.prefixStart, k.known.prefixEnd = k.known.bytes[:0], input.headerOffset-len(k.sharedPrefix), input.headerOffset
 	k.origin, k.unit = input.readNumber(), input.readNumber()
 	k.isTickRelative = byte(input.readWord(1)) != 0
 	k.starts.readHeader(input, k.runCount, plainVectorFlags)
@@ -69,6 +72,9 @@ func (k *Keys) readHeader(input *sectionReader, maxCount int) {
 	k.middles.readHeader(input, k.runCount, &zeroVector, plainVectorFlags)
 	k.tails.readHeader(input, k.runCount, &zeroVector, plainVectorFlags)
 }
+
+// Release leaves k without keys, and without references to its encoding.
+func (k *Keys) Release() { k.data, k.sharedPrefix, k.count, k.runCount = nil, nil, 0, 0 }
 
 // GetCount returns the number of keys, which is that of a block's rows.
 func (k *Keys) GetCount() int { return k.count }

@@ -131,7 +131,7 @@ func (r *Reader) openStoredBlock(view *dataBlock, stored []byte, location handle
 		}
 		return err
 	}
-	err := view.columns.Reset(stored[:contentBytes])
+	err := view.columns.ResetRepeatedly(stored[:contentBytes])
 	if err == nil && r.isForeign {
 		err = view.columns.Validate()
 	}

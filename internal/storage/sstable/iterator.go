@@ -104,7 +104,8 @@ func (i *iterator) Close() {
 	}
 	clear(i.borrowed)
 	i.block.releaseBlock()
-	i.batch, i.delta, i.partition = merge.Batch{}, row.Delta{}, partition{}
+	i.partition.releasePayload()
+	i.batch, i.delta = merge.Batch{}, row.Delta{}
 	i.reader, i.request, i.file, i.borrowed = nil, nil, nil, i.borrowed[:0]
 	iteratorPool.Put(i)
 }

@@ -61,6 +61,15 @@ type partition struct {
 	// keys is the view of runs if hasKeys is set. A skip scan searches it for each meter.
 	keys    columnar.Keys
 	hasKeys bool
+	// isReused is set for a view that outlives a read. The keys of a sorted batch mostly have one partition.
+	isReused bool
+}
+
+// releasePayload leaves p empty and reusable, without references to the cache.
+func (p *partition) releasePayload() {
+	p.handles, p.restarts, p.separators, p.filter, p.keyEnds, p.runs, p.timestamps = nil, nil, nil, nil, nil, nil, nil
+	p.count, p.flags, p.hasKeys, p.isReused = 0, 0, false, true
+	p.keys.Release()
 }
 
 func (p *partition) hasRuns() bool { return p.flags&partitionHasRuns != 0 }
@@ -158,9 +167,14 @@ func (p *partition) validateRuns() error {
 // whether that is key. With prefersPrevious the block is that of the key before it: a series often ends
 // with its block, and the search for its newest row would load the next one too.
 func (p *partition) searchRuns(key []byte, prefersPrevious bool) (position, rowIndex int, isFound bool) {
-	if !p.hasKeys {
-		_, p.hasKeys = p.keys.Reset(p.runs), true // validateRuns has accepted them.
+	switch { // validateRuns has accepted the runs.
+	case p.hasKeys:
+	case p.isReused:
+		_ = p.keys.ResetRepeatedly(p.runs)
+	default:
+		_ = p.keys.Reset(p.runs)
 	}
+	p.hasKeys = true
 	rowIndex, isFound = p.keys.Search(key)
 	minEnd := rowIndex + 1
 	if prefersPrevious {

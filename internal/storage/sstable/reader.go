@@ -150,6 +150,12 @@ func (r *Reader) probeFilter(file *metadata, request *merge.Request, blocks *par
 	return blocks.count > 0 && (len(blocks.filter) == 0 || blocks.filter.mayContainHash(request.KeyHash)), err
 }
 
+// getViews is the merge.Request.Scratch of Get.
+type getViews struct {
+	blocks partition
+	block  dataBlock
+}
+
 // Get implements merge.Source.
 func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
 	file, err := r.getMetadata(request.MayBlock)
@@ -159,10 +165,15 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 	if len(file.filter) > 0 { // LocateFilterLine has prefetched another file.
 		r.prefetchIndex()
 	}
-	var blocks partition
-	position, rowIndex, err := r.findKeyBlock(file, request, &blocks)
+	views, hasViews := request.Scratch.(*getViews)
+	if !hasViews {
+		views = new(getViews)
+		request.Scratch = views
+	}
+	defer views.blocks.releasePayload()
+	position, rowIndex, err := r.findKeyBlock(file, request, &views.blocks)
 	if position >= 0 {
-		deltas, err = r.appendStoredDeltas(&blocks, position, rowIndex, request, deltas)
+		deltas, err = r.appendStoredDeltas(views, position, rowIndex, request, deltas)
 	}
 	if _, isCovered := merge.SearchRanges(file.rangeTombstones, request.Key); isCovered {
 		deltas = append(deltas, row.Delta{Row: row.Row{Key: request.Key}, Flags: row.Complete})
@@ -208,13 +219,9 @@ func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, ma
 	return blocks.getHandle(blocks.findBlock(key)), nil
 }
 
-func (r *Reader) appendStoredDeltas(blocks *partition, blockPosition, position int, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
-	view, hasView := request.Scratch.(*dataBlock)
-	if !hasView {
-		view = new(dataBlock)
-		request.Scratch = view
-	}
-	if err := r.loadDataBlock(view, blocks, blockPosition, request); err != nil {
+func (r *Reader) appendStoredDeltas(views *getViews, blockPosition, position int, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
+	view := &views.block
+	if err := r.loadDataBlock(view, &views.blocks, blockPosition, request); err != nil {
 		return deltas, err
 	}
 	defer view.releaseBlock()
