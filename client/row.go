@@ -32,7 +32,8 @@ func castSlice[To, From Cell | row.Cell | Column | row.Column | Range | row.Rang
 }
 
 // Row is a key and its selected cells, ordered by family, qualifier and
-// descending timestamp. The zero Row is an absent row.
+// descending timestamp. The zero Row is an absent row. The cells of one row may
+// share the bytes of their names.
 type Row struct {
 	Key   []byte
 	Cells []Cell

@@ -112,7 +112,10 @@ func countCells(data []byte, columnCount int) (cellCount int, err error) {
 // allocateBlock takes the size of one row.
 func (c *Copier) allocateBlock(byteCount, cellCount, maxRowCount int) {
 	rowCount := max(1, min(maxRowCount, MaxCopyBlockBytes/(byteCount+cellCount*int(unsafe.Sizeof(Cell{})))))
-	c.data, c.cells = make([]byte, rowCount*byteCount), make([]Cell, rowCount*cellCount)
+	c.data, c.cells = make([]byte, rowCount*byteCount), nil // A row without cells has nil.
+	if cellCount > 0 {
+		c.cells = make([]Cell, rowCount*cellCount)
+	}
 }
 
 // copyRecords unpacks the first records that are valid and fit the block, possibly none.

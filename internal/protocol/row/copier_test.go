@@ -105,6 +105,14 @@ func FuzzCopier(f *testing.F) {
 	})
 }
 
+func TestCopyOfAKeyHasNilCells(t *testing.T) {
+	var page row.PageBuilder
+	page.AppendRow(&row.Row{Key: []byte("key")})
+	rows, err := copyPage(new(row.Copier), page.GetPage(), func() int { return 1 })
+	require.NoError(t, err)
+	require.Equal(t, []unpackedRow{{key: []byte("key")}}, rows)
+}
+
 func TestKeptRowRetainsOneBlock(t *testing.T) {
 	measureHeap := func() int64 {
 		var statistics runtime.MemStats
