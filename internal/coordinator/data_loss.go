@@ -121,7 +121,7 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 	if err != nil {
 		return stored, err
 	}
-	if cause := a.tracker.describeHiddenDisks(); cause != nil && proposal.Declaration.AcceptDataLoss && !isRepeated {
+	if cause := a.tracker.describeHiddenDisks(stored.servers); cause != nil && (proposal.Declaration.AcceptDataLoss || declaration.AcceptDataLoss) && !isRepeated {
 		return stored, rpc.Errorf(rpc.CodeInvalid, "nothing was changed, because %s", strings.Join(cause, "; "))
 	}
 	if err := noderpc.CheckDeclaration(declaration, proposal); err != nil && !isRepeated {

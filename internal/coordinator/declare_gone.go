@@ -68,7 +68,7 @@ func (r *statusReporter) addProposal(ctx context.Context, status *pb.ClusterStat
 	if err != nil && ctx.Err() == nil {
 		r.config.Logger.Warn("the status omits the proposal", "error", err)
 	}
-	if !proposal.GetDeclaration().GetAcceptDataLoss() || r.tracker.describeHiddenDisks() == nil {
+	if !proposal.GetDeclaration().GetAcceptDataLoss() || r.tracker.describeHiddenDisks(servers) == nil {
 		status.Proposal = proposal
 	}
 }

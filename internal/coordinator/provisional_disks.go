@@ -121,7 +121,7 @@ func (t *tracker) newProvisionalBlocker() (current blocker) {
 
 // listDiskRemedies returns the first blockers of a status. That shows only the start of each, so names and paths come last.
 func (t *tracker) listDiskRemedies() []string {
-	remedies := t.describeHiddenDisks()
+	remedies := t.describeHiddenDisks(nil)
 	for _, server := range listProvisionalServers(t.directory.ListServers()) {
 		if path := server.FindUnmountedDirectory(); path != "" {
 			return append(remedies, fmt.Sprintf("a directory is no longer on a mount like its last one, so mount its disk, and declare it gone only if that was replaced: %s has %s", server.Name, path))
@@ -132,9 +132,13 @@ func (t *tracker) listDiskRemedies() []string {
 
 // describeHiddenDisks returns a cause and its remedy if a server has returned to earlier directories, and enough servers for
 // every copy of a write are provisional or absent. The last copy can then be in its later ones, which an accepted loss would give up.
-func (t *tracker) describeHiddenDisks() []string {
+// A stopped server counts too, unless it is declared gone, now or before.
+func (t *tracker) describeHiddenDisks(declared []*pb.Server) []string {
 	servers := t.directory.ListServers()
-	returned := slices.DeleteFunc(listProvisionalServers(servers), func(server *pb.Server) bool { return !server.HasEarlierDisks() })
+	returned := slices.DeleteFunc(slices.Clone(servers), func(server *pb.Server) bool {
+		isNamed := slices.ContainsFunc(declared, func(named *pb.Server) bool { return named.Id == server.Id })
+		return !server.HasEarlierDisks() || !server.Live && (isNamed || server.IsGone())
+	})
 	machineIDs := map[string]bool{}
 	for _, server := range servers {
 		if !server.Live || server.IsProvisional() {
@@ -150,6 +154,6 @@ func (t *tracker) describeHiddenDisks() []string {
 	}
 	return []string{
 		"servers have returned to earlier directories, and their last writes are in the later ones, which a mount may hide: " + t.describeServers(serverIDs),
-		"start them on the later directories or, if those are lost, delete the identity.json beside each log/ and restart them",
+		"start them on the later directories or, if those are lost, delete the identity.json beside each log/ and restart them; declare a destroyed one gone",
 	}
 }

@@ -154,3 +154,31 @@ func TestReturnToEarlierDirectoriesAcceptsNoLossOfTheLaterOnes(t *testing.T) {
 		})
 	}
 }
+
+// An accepted loss covers the directories that the other servers had at that time, also those of stopped servers.
+func TestAcceptedLossCoversNoStoppedServerWithEarlierDirectories(t *testing.T) {
+	for _, areLost := range []bool{false, true} {
+		t.Run(fmt.Sprintf("areLost=%t", areLost), func(t *testing.T) {
+			runDirectoryCluster(t, func(t *testing.T, d *directoryFixture) {
+				d.writeRowsOnLaterDirectories()
+				returnedNames, absentNames := d.names[:2], d.names[2:]
+				d.next = originalDirectories
+				d.restartOnDisks(returnedNames, d.Disks)
+				d.stopServers(false)
+				time.Sleep(10 * time.Second)
+				if areLost {
+					require.NoError(t, d.declareGone(true, d.names...))
+					return
+				}
+				err := d.declareGone(true, absentNames...)
+				d.restartOnDisks(returnedNames, d.Disks)
+				time.Sleep(10 * time.Second)
+				d.stopServers(false)
+				require.Zero(t, d.startServers(len(d.names), laterDirectories))
+				d.waitUntilHealthy()
+				d.requireRows()
+				require.ErrorContains(t, err, "have returned to earlier directories")
+			})
+		})
+	}
+}

@@ -15,13 +15,18 @@ var historyMutants = []mutant{
 	},
 	{
 		"no loss of hidden directories is accepted",
-		"coordinator/data_loss.go", "cause != nil && proposal", "false && proposal",
+		"coordinator/data_loss.go", "cause != nil && (proposal", "false && (proposal",
 		"coordinator", "ReturnToEarlierDirectories",
 	},
 	{
 		"an absent server counts beside hidden directories",
 		"coordinator/provisional_disks.go", "if !server.Live || server.IsProvisional() {", "if server.IsProvisional() {",
 		"coordinator", "NoLossIsAcceptedWhileALastCopy",
+	},
+	{
+		"a stopped server may have hidden directories",
+		"coordinator/provisional_disks.go", "(isNamed || server.IsGone())", "(isNamed || true)",
+		"coordinator", "CoversNoStoppedServer",
 	},
 	{
 		"a consumer checks each new epoch of its source",
