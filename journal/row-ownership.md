@@ -9,7 +9,7 @@
 | The former `Clone` for each row | Three allocations per cell. Not built. |
 | **Copy into blocks of up to 16 KiB** | Two allocations per block. Bytes and cells are replaced together, or a block of cells could retain many large values. |
 
-The option belongs to the table's handle, and not to `ScanOptions`, because the `Start` methods have no options. The gateway, `export`, `scan` and `bench` use it.
+The option belongs to the table's handle, and not to `ScanOptions`, because the `Start` methods have no options. The gateway, `export` and `scan` use it. [Long scans](long-scans.md) has the later designs and times.
 
 **Cost.** `BenchmarkOperation` scans 1,000 rows of eight 16-byte cells from a constant server in the same process. Three runs on eight shared cores:
 
