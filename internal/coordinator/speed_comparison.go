@@ -145,8 +145,10 @@ func (c *comparison) addRound(round probeRound) (isSlow, isFinal bool) {
 		lateDuration += latency
 	}
 	if c.isConfirmed() {
-		longest := slices.Max(c.lateLatencies) // A single stall, such as a collection, is no slowness.
-		if (lateDuration - longest).Seconds() >= c.metric.minLateShare*(c.duration-longest).Seconds() {
+		// A single stall, such as a collection, is no slowness, so the longest counts only as much as the second longest.
+		sorted := slices.Sorted(slices.Values(c.lateLatencies))
+		excess := sorted[len(sorted)-1] - sorted[len(sorted)-2]
+		if (lateDuration - excess).Seconds() >= c.metric.minLateShare*(c.duration-excess).Seconds() {
 			return !newMeasurement(0, c.own.first, c.own.last).isBusy(combinePeers(c.peers)), true
 		}
 		if c.duration >= maxConfirmationCount*c.metric.confirmationDuration {

@@ -81,6 +81,8 @@ func TestServerIsEvictedWhateverTheLengthOfItsDelays(t *testing.T) {
 		"pauses of 400 of 600 ms":   {newPauseFault(400*millisecond, 200*millisecond), 3 * time.Second},
 		"pauses of 400 of 900 ms":   {newPauseFault(400*millisecond, 500*millisecond), 5 * time.Second},
 		"pauses of 800 of 1,200 ms": {newPauseFault(800*millisecond, 400*millisecond), 5 * time.Second},
+		"pauses of 600 of 1,400 ms": {newPauseFault(600*millisecond, 800*millisecond), 8 * time.Second},
+		"pauses of 1 of 2.2 s":      {newPauseFault(time.Second, 1200*millisecond), 9 * time.Second},
 		"responses after 120 ms":    {newLinkFault(60 * millisecond), 900 * millisecond},
 		"syncs of 2.5 s":            {newDiskFault(memfs.OperationSync, "", 2500*millisecond), 20 * time.Second},
 		"reads of files of 0.5 s":   {newDiskFault(memfs.OperationRead, "/files/", 500*millisecond), 10 * time.Second},
@@ -195,7 +197,7 @@ func TestServerThatHasJustStalledIsEvictedAtOnceWithRegionsOfOthers(t *testing.T
 }
 
 func TestDisplacedServerReplaysNoLog(t *testing.T) {
-	runCluster(t, memcluster.Options{ServerCount: 10}, 100, func(t *testing.T, f *fixture) {
+	runCluster(t, memcluster.Options{ServerCount: 7}, 140, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
 		defer f.injectLatency(newLinkFault(10*time.Millisecond), "server-1")()
 		defer f.injectLatency(newLinkFault(13*time.Millisecond), "server-2")()
@@ -203,6 +205,8 @@ func TestDisplacedServerReplaysNoLog(t *testing.T) {
 		defer f.injectLatency(newLinkFault(70*time.Millisecond), "server-3")()
 		f.waitUntil("it is evicted", func() bool { return f.countRoutesOf("server-3") == 0 })
 		require.False(t, f.isEvicted("server-1"))
+		f.KillServer("server-4") // It has reported no standbys of the regions that it has just received.
+		f.waitUntil("its regions are reassigned", func() bool { return f.countRoutesOf("server-4") == 0 })
 		require.Zero(t, f.countRoutesOf("server-1"))
 		f.requireRows()
 	})
