@@ -52,6 +52,7 @@ func TestServerThatWaitsForCoresIsBusyUnlessOnlyItsMachineIsStarved(t *testing.T
 		isBusy                                        bool
 	}{
 		{"all servers share too few cores", 2.5, 1.6, 0.3, true},
+		{"a throttled server beside peers that also lack cores", 6, 1.6, 0.16, false},
 		{"a throttled server on a machine with spare cores", 0.9, 0.6, 0.26, false},
 		{"a slow link to a server with the usual load", 0.7, 0.6, 0.55, false},
 		{"handshakes saturate a small machine", 1.2, 0.1, 0.9, true},

@@ -85,14 +85,16 @@ func combinePeers(peers []measurement) measurement {
 func (m measurement) isBusy(peers measurement) bool {
 	return m.utilization > busyUtilization || m.utilization > saturatedUtilization && m.coreCount > minSaturatedCoreCount ||
 		m.writtenBytesPerSecond > bulkWriteBytesPerSecond || m.connectionsPerSecond > coldStartConnectionsPerSecond ||
-		m.waitingThreadCount > busyWaitingThreadCount && (peers.isStarved() || m.coreCount > waitingBusyFactor*peers.coreCount) ||
+		m.waitingThreadCount > busyWaitingThreadCount && (m.sharesStarvation(peers) || m.coreCount > waitingBusyFactor*peers.coreCount) ||
 		m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
 		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) && m.coreCount >= peers.coreCount ||
 		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)
 }
 
-func (m measurement) isStarved() bool {
-	return m.waitingThreadCount > max(starvedFactor*m.coreCount, busyWaitingThreadCount/2)
+// sharesStarvation reports whether the peers lack cores, and the server waits at most slowFactor times as long for each second that it runs.
+func (m measurement) sharesStarvation(peers measurement) bool {
+	return peers.waitingThreadCount > max(starvedFactor*peers.coreCount, busyWaitingThreadCount/2) &&
+		m.waitingThreadCount*peers.coreCount <= slowFactor*peers.waitingThreadCount*m.coreCount
 }
 
 // findMedian sorts values, and returns the upper median, or zero if there is none.
