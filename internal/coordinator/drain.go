@@ -1,9 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,8 +36,7 @@ func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, cause st
 	}
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 	defer cancel()
-	// A random group keeps a region that cannot move from blocking the others.
-	rand.Shuffle(len(regions), func(i, j int) { regions[i], regions[j] = regions[j], regions[i] })
+	slices.SortFunc(regions, func(a, b planning.RatedRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
 	var planner *planning.Planner
 	var group errgroup.Group
 	if server.State == pb.Server_STATE_ACTIVE {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -21,7 +22,9 @@ func (h *healthMonitor) evictServer(ctx context.Context, server *pb.Server, caus
 	planner := h.loads.newPlanner()
 	planned := planner.PlanRecovery(h.sampler.listRatedRegions(server.Incarnation), planning.RecoveryPlan{}).NewRegions
 	if slices.ContainsFunc(planned, func(region metastore.Region) bool { return planner.Candidates[region.Route.ServerId].IsEligible }) {
-		h.startFence(server, cause)
+		defer h.changed.NotifyAll()
+		for errors.Is(h.balancer.drainRegions(ctx, server, cause), errRepeat) {
+		}
 	}
 	return nil
 }
