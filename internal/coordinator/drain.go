@@ -1,10 +1,9 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,7 +35,8 @@ func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, cause st
 	}
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 	defer cancel()
-	slices.SortFunc(regions, func(a, b planning.RatedRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
+	// A random group keeps a region that cannot move from blocking the others.
+	rand.Shuffle(len(regions), func(i, j int) { regions[i], regions[j] = regions[j], regions[i] })
 	var planner *planning.Planner
 	var group errgroup.Group
 	if server.State == pb.Server_STATE_ACTIVE {

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -22,9 +21,7 @@ func (h *healthMonitor) evictServer(ctx context.Context, server *pb.Server, caus
 	planner := h.loads.newPlanner()
 	planned := planner.PlanRecovery(h.sampler.listRatedRegions(server.Incarnation), planning.RecoveryPlan{}).NewRegions
 	if slices.ContainsFunc(planned, func(region metastore.Region) bool { return planner.Candidates[region.Route.ServerId].IsEligible }) {
-		defer h.changed.NotifyAll()
-		for errors.Is(h.balancer.drainRegions(ctx, server, cause), errRepeat) {
-		}
+		h.startFence(server, cause)
 	}
 	return nil
 }
