@@ -170,8 +170,8 @@ func Decide(servers []*Evidence, now time.Time) (decisions []Decision) {
 			case isDemoted || cluster.admitDemotion(e):
 				decision.Action, decision.Cause = Evict, cmp.Or(e.Server.DemotionCause, e.HighLatency.Cause)
 			default:
-				if e.Latency >= SevereLatency && e.RegionCount > 0 {
-					decision.Action, decision.Cause = Fence, "it is silent"
+				if displaced := findDisplacedServer(slowestFirst, e.Latency); displaced != nil {
+					decision = Decision{displaced, Readmit, e.Server.Name + " is slower, because " + e.HighLatency.Cause}
 				}
 			}
 		}
