@@ -2,6 +2,8 @@
 
 **Decision.** The leader screens every server with probes, and examines a late one beside five peers. A server that is consistently four times slower, and not busy, is marked in its record and [fenced](#the-fence-again). Its regions return after a probation.
 
+The figure of a round, and who stays evicted at the limit, have [changed since 0.6.0](slowness-by-waiting-time.md).
+
 ## Problem
 
 One of 60 machines with 60 ms of delay and 3% loss kept its lease, and held the whole cluster's get p99 above 63 ms. A server that was stopped for 40 of every 80 ms stayed a log replica, and raised three other servers' write p99 to 42 ms. The goal is eviction within 5 s and 8,000 slow reads. Behind a delayed link every read is slow, 4,200 a second, so the second limit leaves under 2 s.
