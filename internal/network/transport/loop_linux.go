@@ -192,9 +192,24 @@ func (l *eventLoop) countBusyProcessors() int {
 	return l.workerCount + int(processors.SenderCount.Load())
 }
 
-func (l *eventLoop) leavesManyProcessors() bool {
+// getCollectionWorkerLimit returns zero, or during a garbage collection the workers that leave the runtime
+// a processor to poll on. They need no time slices, after each of which the processor would mark for as long
+// as it had served. See journal/tail-of-the-slice.md.
+func getCollectionWorkerLimit() int {
+	if !processors.IsCollecting.Load() {
+		return 0
+	}
+	return max(runtime.GOMAXPROCS(0)*3/4-1, 0)
+}
+
+func (l *eventLoop) mayAddWorker() bool {
+	limit := getCollectionWorkerLimit()
+	return l.countBusyProcessors() < runtime.GOMAXPROCS(0) && (limit == 0 || l.workerCount < limit)
+}
+
+func (l *eventLoop) needsTimeSlices() bool {
 	processorCount := runtime.GOMAXPROCS(0)
-	return processorCount >= minHoldProcessorCount && 2*l.countBusyProcessors() <= processorCount
+	return processorCount < minHoldProcessorCount || 2*l.countBusyProcessors() > processorCount && l.workerCount > getCollectionWorkerLimit()
 }
 
 // ensureWorker follows a change that may leave the ready connections, or later events, without a worker.
@@ -257,7 +272,7 @@ func (w *loopWorker) runWorker() {
 	w.sliceEndTime = cmp.Or(w.sliceEndTime, now+minSliceDuration)
 	for isIdle := false; !isIdle && !w.isDetached && w.generation == l.generation; {
 		switch isSliceOver := now >= w.sliceEndTime; {
-		case isSliceOver && l.leavesManyProcessors():
+		case isSliceOver && !l.needsTimeSlices():
 			w.sliceEndTime = now + minSliceDuration
 		case l.first != nil && !isSliceOver:
 			now = w.serveConnection(now)
@@ -296,7 +311,7 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	isBehind := l.readyCount > 1 && now-max(l.first.readyTime, l.workerStartTime) > maxReadyDuration
 	switch {
 	case !isBehind && l.readyCount-1 <= min(connectionsPerWorker*l.workerCount, maxEventCount/2):
-	case l.countBusyProcessors() < runtime.GOMAXPROCS(0):
+	case l.mayAddWorker():
 		// The new worker is in the run queue of this processor, from which no other takes it while a garbage
 		// collection keeps them busy. A yield uses the global queue, which they poll; see journal/collections.md.
 		l.startWorker()
