@@ -192,24 +192,9 @@ func (l *eventLoop) countBusyProcessors() int {
 	return l.workerCount + int(processors.SenderCount.Load())
 }
 
-// getCollectionWorkerLimit returns zero, or during a garbage collection the workers that leave the runtime
-// a processor to poll on. They need no time slices, after each of which the processor would mark for as long
-// as it had served. See journal/tail-of-the-slice.md.
-func getCollectionWorkerLimit() int {
-	if !processors.IsCollecting.Load() {
-		return 0
-	}
-	return max(runtime.GOMAXPROCS(0)*3/4-1, 0)
-}
-
-func (l *eventLoop) mayAddWorker() bool {
-	limit := getCollectionWorkerLimit()
-	return l.countBusyProcessors() < runtime.GOMAXPROCS(0) && (limit == 0 || l.workerCount < limit)
-}
-
-func (l *eventLoop) needsTimeSlices() bool {
+func (l *eventLoop) leavesManyProcessors() bool {
 	processorCount := runtime.GOMAXPROCS(0)
-	return processorCount < minHoldProcessorCount || 2*l.countBusyProcessors() > processorCount && l.workerCount > getCollectionWorkerLimit()
+	return processorCount >= minHoldProcessorCount && 2*l.countBusyProcessors() <= processorCount
 }
 
 // ensureWorker follows a change that may leave the ready connections, or later events, without a worker.
@@ -217,6 +202,14 @@ func (l *eventLoop) ensureWorker() {
 	if l.workerCount == 0 && (!l.hasWaiter || l.first != nil) {
 		l.startWorker()
 	}
+}
+
+// yieldProcessor releases the mutex while other goroutines run, and returns the time after that.
+func (l *eventLoop) yieldProcessor() time.Duration {
+	l.mutex.Unlock()
+	runtime.Gosched()
+	l.mutex.Lock()
+	return getLoopTime()
 }
 
 // runWatchdog replaces workers that wait for a mutex, a page or the kernel's scheduler.
@@ -272,7 +265,7 @@ func (w *loopWorker) runWorker() {
 	w.sliceEndTime = cmp.Or(w.sliceEndTime, now+minSliceDuration)
 	for isIdle := false; !isIdle && !w.isDetached && w.generation == l.generation; {
 		switch isSliceOver := now >= w.sliceEndTime; {
-		case isSliceOver && !l.needsTimeSlices():
+		case isSliceOver && l.leavesManyProcessors():
 			w.sliceEndTime = now + minSliceDuration
 		case l.first != nil && !isSliceOver:
 			now = w.serveConnection(now)
@@ -282,6 +275,10 @@ func (w *loopWorker) runWorker() {
 				w.sliceEndTime = now + min(max(parkedDuration, minSliceDuration), maxSliceDuration)
 			}
 			l.dispatchEvents(&w.buffer, now)
+		case isSliceOver && processors.IsCollecting.Load():
+			// A processor that this worker left would mark for as long as it had served. See journal/tail-of-the-slice.md.
+			now = l.yieldProcessor()
+			w.sliceEndTime = now + minSliceDuration
 		case isSliceOver:
 			w.leaveLoop()
 			l.poller.resumeWaiter()
@@ -311,14 +308,11 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 	isBehind := l.readyCount > 1 && now-max(l.first.readyTime, l.workerStartTime) > maxReadyDuration
 	switch {
 	case !isBehind && l.readyCount-1 <= min(connectionsPerWorker*l.workerCount, maxEventCount/2):
-	case l.mayAddWorker():
+	case l.countBusyProcessors() < runtime.GOMAXPROCS(0):
 		// The new worker is in the run queue of this processor, from which no other takes it while a garbage
 		// collection keeps them busy. A yield uses the global queue, which they poll; see journal/collections.md.
 		l.startWorker()
-		l.mutex.Unlock()
-		runtime.Gosched()
-		l.mutex.Lock()
-		return getLoopTime()
+		return l.yieldProcessor()
 	default:
 		processors.ReportShortage()
 	}
