@@ -3,7 +3,6 @@ package processors
 import (
 	"runtime"
 	"runtime/metrics"
-	"sync/atomic"
 )
 
 const (
@@ -17,10 +16,6 @@ const (
 	// A quarter of the processors mark without serving requests.
 	minCollectionCount = 8
 )
-
-// IsCollecting is set during CollectGarbage. A quarter of the processors then only mark, and each of
-// the others marks for about a millisecond whenever it has nothing to run.
-var IsCollecting atomic.Bool
 
 // ReserveHeadroom lets even a small heap be collected ahead of the runtime, until release is called. A short burst
 // of allocations then starts no collection. The reserved memory is never touched, but as much more garbage is resident.
@@ -40,8 +35,6 @@ func IsCollectionDue() bool {
 // CollectGarbage runs a collection on up to maxCount processors. The caller restores GOMAXPROCS.
 func CollectGarbage(maxCount int) {
 	runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), minCollectionCount), maxCount))
-	IsCollecting.Store(true)
-	defer IsCollecting.Store(false)
 	runtime.GC()
 }
 

@@ -204,14 +204,6 @@ func (l *eventLoop) ensureWorker() {
 	}
 }
 
-// yieldProcessor releases the mutex while other goroutines run, and returns the time after that.
-func (l *eventLoop) yieldProcessor() time.Duration {
-	l.mutex.Unlock()
-	runtime.Gosched()
-	l.mutex.Lock()
-	return getLoopTime()
-}
-
 // runWatchdog replaces workers that wait for a mutex, a page or the kernel's scheduler.
 func (l *eventLoop) runWatchdog() {
 	for {
@@ -275,10 +267,6 @@ func (w *loopWorker) runWorker() {
 				w.sliceEndTime = now + min(max(parkedDuration, minSliceDuration), maxSliceDuration)
 			}
 			l.dispatchEvents(&w.buffer, now)
-		case isSliceOver && processors.IsCollecting.Load():
-			// A processor that this worker left would mark for as long as it had served. See journal/tail-of-the-slice.md.
-			now = l.yieldProcessor()
-			w.sliceEndTime = now + minSliceDuration
 		case isSliceOver:
 			w.leaveLoop()
 			l.poller.resumeWaiter()
@@ -312,7 +300,10 @@ func (w *loopWorker) serveConnection(now time.Duration) time.Duration {
 		// The new worker is in the run queue of this processor, from which no other takes it while a garbage
 		// collection keeps them busy. A yield uses the global queue, which they poll; see journal/collections.md.
 		l.startWorker()
-		return l.yieldProcessor()
+		l.mutex.Unlock()
+		runtime.Gosched()
+		l.mutex.Lock()
+		return getLoopTime()
 	default:
 		processors.ReportShortage()
 	}
