@@ -1,6 +1,6 @@
 # When the balancer acts
 
-**Decision.** The balancer lowers one ordered objective: the load above each server's limit, the variance of each table, that of the totals, the differences between disks, and the variance of each server's successors. It sees saturation and the cost of requests. Each term ignores skew below a threshold.
+**Decision.** The balancer lowers one ordered objective: the load above each server's limit, the variance of each table, that of the totals, the differences between disks, and the variance of each server's successors. It sees saturation and the cost of requests. Each term ignores skew below a threshold. [Full and hot servers](moves-without-copies.md) have since gained moves without copies.
 
 ## Problem
 

@@ -2,10 +2,10 @@
 
 **Decision.** A server with too many regions or too much load gives regions to the other holders of their files, as a clean stop does: no copy, no paced flush, and no replacement of a replica that is down. Regions that leave a full successor keep their preferred owner.
 
-| Target on 60 servers | 0.6.0 | Now | |
+| Target on 60 servers | Before | Now | |
 | --- | --- | --- | --- |
 | The busiest server has at most 1.5 times the mean of regions | 1.68 to 1.77 for the whole outage of a rack | 1.41 to 1.42 after the next pass | Met, [except until that pass](#what-stands-in-the-way) |
-| A saturated server is relieved within 15 s | 21 s to over 25 | 11 to 14 s | Met on one machine |
+| A saturated server is relieved within 15 s | 21 s to over 25 | 11 to 12 s | Met on one machine for added load; **missed** for [withheld time](#a-starved-server) |
 
 The first row is simulated. Neither change had run on real machines when this was written.
 
@@ -30,7 +30,7 @@ My first guess was that returns were stuck behind their doubling delay, or that 
 | Move regions to a holder below the rest level | Planner alone, two seeds: 1.75 fell to 1.58, and 1.86 to 1.71. The holders of a full server's files are successors of the same servers. |
 | **Move along the shortest chain of holders** | Planner alone, 30 seeds: 1.53 to 1.86 fell to 1.37 to 1.47, with 120 to 655 moves and no copy. Six evictions without a rack stayed at or below 1.34, with 0 to 94 moves. |
 
-It starts above 1.35 times the mean of all servers, or 1.08 times that of the present ones if that is more, and ends at 1.25 and 1.04. A server takes its regions back only up to the second level, and `check-stop` does not wait for the others.
+It starts above 1.35 times the mean of all servers, or 1.08 times that of the present ones if that is more, and ends at 1.25 and 1.04. A server takes its regions back only up to the second level, and `check-stop` does not wait for the others. With only one absent server nothing is shed: five servers otherwise moved regions during each restart.
 
 | The model, 120 s, three seeds | Without | With |
 | --- | --- | --- |
@@ -39,7 +39,7 @@ It starts above 1.35 times the mean of all servers, or 1.08 times that of the pr
 | Moves | 3,003; 2,526; 2,648 | 4,537; 3,445; 2,991 |
 | Regions that were recovered without a standby | 309; 321; 530 | 312; 326; 398 |
 
-**The cost** is 13 to 51% more moves, each with a flush and a cold cache. The model's moves take no time. With 18 real processes, a round trip of 2 ms and five servers paused, 42 moves took 0.4 s, and the longest read beside 164 later ones took 28 ms (one run).
+**The cost** is 13 to 51% more moves, each with a flush and a cold cache. The counts of regions without a standby are mostly the model's own, which evicts servers again as their regions return, and vary between runs of one seed. Its moves take no time. With 18 real processes, a round trip of 2 ms and five servers paused, 42 moves took 0.4 s, and the longest read beside 164 later ones took 28 ms (one run).
 
 ### What stands in the way
 
@@ -55,7 +55,7 @@ Three further causes were found by reading and in simulation:
 
 - No pass ran within 2 s of an eviction, a fence or a return ([B2002](bug-B2002-crash-loop-stops-balancer.md)).
 - A move replaced any replica that was down, which copies the whole region.
-- A host that withholds time lowers a server's rate *and* its utilization, so no rule called it saturated. Now a queue of 100 ms in two reports suffices, if that server refuses nothing and at most a tenth of the servers queue. Such a saturation records no capacity, so the server is filled again after ten minutes. Only the planner's simulation shows this: a server at 1.35 times its capacity is relieved within 12 s, and was never relieved before.
+- A host that withholds time lowers a server's rate *and* its utilization, so no rule called it saturated. Now a queue of 100 ms in two reports suffices, if that server refuses nothing and at most a tenth of the servers queue. Such a saturation records no capacity, so the server is filled again after ten minutes. In the planner's simulation, a server at 1.35 times its capacity is relieved within 12 s, and was not before. [Real processes do worse](#a-starved-server).
 
 ### On real processes
 
@@ -67,9 +67,22 @@ Fourteen servers had 60 regions each. Those of one had 3 MB of files and 1.3 MB 
 | Gets over 100 ms | 60,434; 105,772; 10,966 | 26,284; 18,595; 20,382 | 16,008; 19,857; 1,380 |
 | Longest get, ms | 617; 880; 311 | 629; 873; 679 | 461; 564; 202 |
 
-The first moves begin after 4 to 6 s in all of them, because saturation must show in two reports. **The unpaced flushes take processor time from a server that has none,** so the longest get is no shorter, and in one pair twice as long. A single run with six moves at a time, and 89% of the core taken, had a get of 9.6 s against 2.5, and was calm after 13 s against over 30.
+The first moves begin after 4 to 6 s in all of them, because saturation must show in two reports. **The unpaced flushes take processor time from a server that has none,** so the longest get is no shorter, and in one pair twice as long. A single run with six moves at a time, and 87% of the core taken, had a get of 9.6 s against 2.5, and was calm after 13 s against over 30.
 
 One move at a time was best here, where a move waits for the processor. I kept three: on real machines a move mostly waits for about ten round trips to the saturated server, and the handovers of 24 machines took 45 to 85 ms a region and stream. At that rate one stream needs 4 to 7 s for 80 regions, after 6 s of detection. The limit applies to each pass.
+
+### A starved server
+
+Six servers had 5,000 gets a second each from 600 clients, evictions were switched off, and a real-time loop left one of them 4% of a core. Three alternating pairs of runs lasted 25 s each.
+
+| | Without the rule for withheld time | With it |
+| --- | --- | --- |
+| The first move | None in any run | After 9 s; none; after 18 s |
+| Gets over 100 ms | 68,715; 1,186; 45,197 | 37,822; 6,651; 32,954 |
+
+The second pair was barely saturated. In the other two, gets still took over 100 ms at the end, with 15 and 8 of 40 regions moved.
+
+**What stands in the way is the measure of the queue.** A report has the age of the event loop's first ready connection at that instant. In the third run with the rule, successive reports had 138, 39, under 20, 49, under 20, 357, under 20, 566 and 457 ms, while the longest get of each second took 257 ms or more. The rule needs two in a row above 100 ms. The loop takes 256 events at a time, so the rest probably wait in the kernel, unseen; that was not traced. Next, report the time since the loop last found no event. A machine this slow is normally evicted first.
 
 ### How much the holders take
 
@@ -86,4 +99,4 @@ In the third row the holders become hot, and their own holders are the same serv
 
 ## Compatibility
 
-`MoveRegionRequest.keeps_replicas` is a new field. An owner of 0.6.0 or earlier ignores it and makes an ordinary move, which changes the preferred owner, and fails while a replica is down.
+`MoveRegionRequest.keeps_replicas` is a new field. An owner of 0.6.0 or earlier ignores it and makes an ordinary move, which changes the preferred owner. For a hot server the request [names live replicas](bug-B2722-mixed-releases-relieve-no-hot-server.md) for that case. The move from a full one fails there while a replica is down, which is better than a copy.

@@ -1,6 +1,6 @@
 # A restart that clients do not notice
 
-**Decision.** A stopping server moves its regions to their successors through the ordinary move, three at a time, and keeps their preferred owner. What remains after 10 s is recovered as after a crash. A move announces its manifest to the target while it commits, so a region stalls for one transaction. The server redirects clients for a moment afterwards, and registers again only when it can store its peers' writes.
+**Decision.** A stopping server moves its regions to their successors through the ordinary move, three at a time ([more when it is late](stalls-of-moves.md#the-handover-that-timed-out)), and keeps their preferred owner. What remains after 10 s is recovered as after a crash. A move announces its manifest to the target while it commits, so a region stalls for one transaction. The server redirects clients for a moment afterwards, and registers again only when it can store its peers' writes.
 
 ## Results
 

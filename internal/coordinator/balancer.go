@@ -118,6 +118,10 @@ func (b *balancer) registerSteps(planner *planning.Planner, plan planning.Balanc
 				slotsBySource[move.Region.OwnerID] = make(chan struct{}, slotCount)
 			}
 			slots, request := slotsBySource[move.Region.OwnerID], &pb.MoveRegionRequest{ReplicaServerIds: move.ReplicaIDs, KeepsReplicas: keepsReplicas}
+			if keepsReplicas && move.GetHomeID() == move.Target.Id {
+				// An owner of release 0.6.0 makes an ordinary move, which needs live replicas. A later one reads only the first.
+				request.ReplicaServerIds = planner.SelectCopyset(move.Target.Id, move.ReplicaIDs, move.Region.Route.RegionId)
+			}
 			addStep(balanceStep{serverID: move.Target.Id, homeID: move.GetHomeID(), copyingIDs: move.ListCopyingServers(), execute: func() error {
 				slots <- struct{}{}
 				defer func() { <-slots }()

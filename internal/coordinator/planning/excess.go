@@ -39,6 +39,10 @@ func RaiseToHomeCount(levelCount, homeCount int) int { return max(levelCount, ho
 // planExcessMoves takes regions from the servers above excessLevel, the fullest first.
 // The regions keep their homes and their replica sets.
 func (b *balancePass) planExcessMoves() {
+	// One absent server overfills a successor only in a small cluster, where it is usually restarting.
+	if len(b.planner.servers)-len(b.servers) < 2 {
+		return
+	}
 	excessCount := excessLevel.ComputeCount(b.planner.servers, b.planner.regionCount)
 	search := excessSearch{b, RestLevel.ComputeCount(b.planner.servers, b.planner.regionCount), map[*balanceServer]bool{}}
 	for _, source := range slices.SortedStableFunc(slices.Values(b.servers), func(left, right *balanceServer) int { return cmp.Compare(right.ownedCount, left.ownedCount) }) {

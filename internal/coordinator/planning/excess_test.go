@@ -47,3 +47,11 @@ func TestSuccessorsOfATenthAndOfARackShedTheirExcess(t *testing.T) {
 		require.Zero(t, s.copyCount)
 	}
 }
+
+func TestRestartInASmallClusterShedsNothing(t *testing.T) {
+	runSeeds(t, []int{4, 5, 6, 7}, func(t *testing.T, s *simulation) {
+		s.addTable(1, 200*len(s.servers), 0, 0)
+		s.stopServers(s.servers[0])
+		require.False(t, slices.ContainsFunc(s.runPass().Moves, func(move planning.Move) bool { return move.KeepsReplicas }))
+	})
+}

@@ -137,16 +137,12 @@ func (b *balancePass) getMaxHolderRate(source *balanceServer, initialRate float6
 }
 
 // addReliefMove copies no file if target has most of them, not even in place of a replica that is down.
-// A region that is to return to another server then keeps that home.
 func (b *balancePass) addReliefMove(region *Region, target *balanceServer, reason string) {
 	if !target.holdsFiles(region) {
 		b.addOwnerMove(region, target, reason)
 		return
 	}
-	replicaIDs := region.Manifest.ReplicaServerIds
-	if region.HomeID == region.OwnerID {
-		replicaIDs = placement.SetPreferredOwner(replicaIDs, target.Id)
-	}
+	replicaIDs := placement.SetPreferredOwner(region.Manifest.ReplicaServerIds, target.Id)
 	b.addMove(Move{Region: region, Target: target.Candidate, ReplicaIDs: replicaIDs, KeepsReplicas: true, Reason: reason})
 }
 
