@@ -7,7 +7,7 @@
 | The busiest server has at most 1.5 times the mean of regions | 1.68 to 1.77 for the whole outage of a rack | 1.41 to 1.42 after the next pass | Met, [except until that pass](#what-stands-in-the-way) |
 | A saturated server is relieved within 15 s | 21 s to over 25 | 11 to 12 s | Met on one machine for added load; **missed** for [withheld time](#a-starved-server) |
 
-The first row is simulated. Neither change had run on real machines when this was written.
+The first row is simulated. [One trial on 60 machines](#on-60-machines) missed the second target with 31 s, and led to two further rules. Its busiest server had 1.39 times the mean in the median second, and at most 1.82.
 
 ## The busiest server
 
@@ -96,6 +96,19 @@ A server has twelve peers with its files. Up to 1.1 times the mean they have lit
 | **That for the first half of its load, and then 1.3 times** (a6c21e1e) | 0.20–0.21; 0.73–0.75; 0.99–1.01 | 118 to 179 |
 
 In the third row the holders become hot, and their own holders are the same servers, so they copy.
+
+### On 60 machines
+
+One trial of 0e9eb7a0 had 40 billion rows and hosts that withheld up to 45% of the hot server's time. That server got 70,000 more gets a second just while its regions were returning. **Its reads waited for up to 22 s, and for over a second until 31 s after the load began.** It handed 43 of 140 regions to holders after 5 to 9 s, and 22 more after 20 s. Another 60 moves ended only when the load did, so they were copies at the budget's floor. The planner had counted them as done, and so had nothing left to give to the holders.
+
+Since then a hot server has at most six pending copies of large regions, so the others remain for later passes. And a server above three times the mean is treated as saturated by its holders, whatever its reports say.
+
+| The planner's simulation, six seeds, some without reports of saturation | Demand before any copy ends, from 1.4; 1.9 times the capacity | Moves in the whole cluster |
+| --- | --- | --- |
+| a6c21e1e | 0.72–0.85; 0.96–1.20 | 118 to 245 |
+| With both rules | 0.33–0.45; 0.45–0.56 | 248 to 963 |
+
+That accepts the cost of the third row above. It had not run on real processes when this was written. Regions still return to a server whose requests wait, and those that returned in the last 5 s cannot leave.
 
 ## Compatibility
 

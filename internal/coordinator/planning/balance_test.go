@@ -381,7 +381,7 @@ func TestServerWhoseHostWithholdsTimeIsRelievedAndLaterFilled(t *testing.T) {
 
 // A copy from a hot server takes minutes, so the other moves must relieve it.
 func TestHotServerIsRelievedWithoutWaitingForCopies(t *testing.T) {
-	for rateFactor, maxDemand := range map[float64]float64{5: 0.25, 14: 0.8, 17: 1} {
+	for rateFactor, maxDemand := range map[float64]float64{5: 0.25, 14: 0.6, 19: 0.7} {
 		runSeeds(t, []int{60}, func(t *testing.T, s *simulation) {
 			for _, region := range s.addTable(1, 133*len(s.servers), 0.1*s.getCapacity(), 0) {
 				if region.SizeBytes = 500 << 20; region.Route.ServerId == 1 {
@@ -389,6 +389,7 @@ func TestHotServerIsRelievedWithoutWaitingForCopies(t *testing.T) {
 				}
 			}
 			s.stopServers(s.servers[s.regions[0].Manifest.ReplicaServerIds[1]-1])
+			s.isLegacy = s.random.IntN(2) == 0 // Its reports then show no saturation.
 			var copiedRate float64
 			for range reliefDuration / passInterval {
 				for _, move := range s.runPass().Moves {

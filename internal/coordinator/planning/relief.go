@@ -27,7 +27,10 @@ const (
 	// A region that no server has room for moves only if its target then has this share of the source's load.
 	maxExchangeShare = 0.8
 	// urgentShare of the load of a saturated server leaves it without a copy, if any holder has the processors for it.
-	urgentShare = 0.5
+	// So does that of a server above urgentRateFactor times the mean, whose reports may not show its queue yet.
+	urgentShare, urgentRateFactor = 0.5, 3
+	// maxReliefCopyCount bounds the pending copies of large regions from a hot server.
+	maxReliefCopyCount = 6
 	// The copy of a region below smallRegionBytes is no reason to prefer a server with its files.
 	smallRegionBytes = 1 << 20
 	// maxPendingStepCount bounds the steps of earlier passes that a receiver may still be executing.
@@ -121,7 +124,8 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 		if target == nil && (!isDivisible(region) || rate < max(2*minPartRate, minSplitShare*source.rate)) {
 			target = b.selectReceiver(source, region, maxExchangeShare*source.rate)
 		}
-		if target != nil {
+		// A region whose copy waits counts as moved, and no later pass could give it to a holder. The parts of a split have the same holders.
+		if target.holdsFiles(region) || target != nil && (source.CopyCount < maxReliefCopyCount || region.SizeBytes <= smallRegionBytes || region.IsFresh) {
 			b.addReliefMove(region, target, "its owner is hot")
 		}
 	}
@@ -130,7 +134,7 @@ func (b *balancePass) planLoadSteps(source *balanceServer) {
 // getMaxHolderRate returns the rate up to which a holder takes a region of source that would otherwise be copied. The reads
 // of source keep its copies at the lowest rate. To end its saturation, the holders may become hot, and pass their own regions on.
 func (b *balancePass) getMaxHolderRate(source *balanceServer, initialRate float64) float64 {
-	if source.isSaturated && source.rate > (1-urgentShare)*initialRate {
+	if (source.isSaturated || initialRate > urgentRateFactor*b.meanRate) && source.rate > (1-urgentShare)*initialRate {
 		return maxExchangeShare * source.rate
 	}
 	return min(b.getMaxRate(evennessLimit), maxExchangeShare*source.rate)
