@@ -148,8 +148,10 @@ func (c *comparison) addRound(round probeRound) (isSlow, isFinal bool) {
 		// A single stall, such as a collection, is no slowness, so the longest counts only as much as the second longest.
 		sorted := slices.Sorted(slices.Values(c.lateLatencies))
 		excess := sorted[len(sorted)-1] - sorted[len(sorted)-2]
-		if (lateDuration - excess).Seconds() >= c.metric.minLateShare*(c.duration-excess).Seconds() {
-			return !newMeasurement(0, c.own.first, c.own.last).isBusy(combinePeers(c.peers)), true
+		// Where all servers stall, the peers of single rounds are fast by chance, so the mean must be high too.
+		if peers := combinePeers(c.peers); (lateDuration-excess).Seconds() >= c.metric.minLateShare*(c.duration-excess).Seconds() &&
+			computeMeanLatency(c.own.samples) > slowFactor*peers.latency {
+			return !newMeasurement(0, c.own.first, c.own.last).isBusy(peers), true
 		}
 		if c.duration >= maxConfirmationCount*c.metric.confirmationDuration {
 			return false, true

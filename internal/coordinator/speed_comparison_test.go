@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,16 @@ func TestThreeStallsSufficeOnlyFarAboveThePeers(t *testing.T) {
 	for peerLatency, expected := range map[time.Duration]bool{5 * time.Millisecond: true, 28 * time.Millisecond: false} {
 		c := comparison{metric: slowResponses, triggerLatency: stall}
 		isSlow, _ := c.addRound(probeRound{own: probeSeries{samples: []probeSample{{stall, stall}, {stall, stall}}}, peers: measurement{latency: peerLatency}})
+		require.Equal(t, expected, isSlow, "peerLatency=%v", peerLatency)
+	}
+}
+
+func TestLateProbesNeedAMeanFarAboveThePeers(t *testing.T) {
+	const stall, pause = 90 * time.Millisecond, 110 * time.Millisecond
+	for peerLatency, expected := range map[time.Duration]bool{5 * time.Millisecond: true, 20 * time.Millisecond: false} {
+		c := comparison{metric: slowResponses}
+		samples := slices.Repeat([]probeSample{{0, pause}, {stall, stall}}, 6)
+		isSlow, _ := c.addRound(probeRound{own: probeSeries{samples: samples}, peers: measurement{latency: peerLatency}})
 		require.Equal(t, expected, isSlow, "peerLatency=%v", peerLatency)
 	}
 }
