@@ -7,7 +7,7 @@
 | The busiest server has at most 1.5 times the mean of regions | 1.68 to 1.77 for the whole outage of a rack | 1.41 to 1.42 after the next pass | Met, [except until that pass](#what-stands-in-the-way) |
 | A saturated server is relieved within 15 s | 21 s to over 25 | 11 to 12 s | Met on one machine for added load; **missed** for [withheld time](#a-starved-server) |
 
-The first row is simulated. [One trial on 60 machines](#on-60-machines) missed the second target with 31 s, and led to two further rules. Its busiest server had 1.39 times the mean in the median second, and at most 1.82.
+The first row is simulated. [One trial on 60 machines](#on-60-machines) missed the second target with 31 s, and led to two further rules. Its busiest server had 1.39 times the mean in the median second, and at most 1.82; about 3,100 of its 11,800 moves were for that. 0.6.0 had 1.45 and 1.99 on the same machines, and its hot server still delayed reads by 17 s after 40 s.
 
 ## The busiest server
 
@@ -108,7 +108,7 @@ Since then a hot server has at most six pending copies of large regions, so the 
 | a6c21e1e | 0.72–0.85; 0.96–1.20 | 118 to 245 |
 | With both rules | 0.33–0.45; 0.45–0.56 | 248 to 963 |
 
-That accepts the cost of the third row above. It had not run on real processes when this was written. Regions still return to a server whose requests wait, and those that returned in the last 5 s cannot leave.
+That accepts the cost of the third row above. On the fourteen local processes, two alternating pairs were calm after 11 and 12 s with both rules (15825b34), and after 11 and 12 s without. Their longest gets took 4.4 and 1.6 s, against 0.8 and 2.0, so that case shows no gain. The first run with the rules also ended in a stall of 6 s, which delayed the coordinators' heartbeats too, and was not traced. The rules had not run on real machines when this was written. Regions still return to a server whose requests wait, and those that returned in the last 5 s cannot leave.
 
 ## Compatibility
 
