@@ -51,14 +51,12 @@ func (c *chunk) buildIndex() {
 	}
 }
 
-// selectRecords returns a copy of the records that each filter selects, without spare capacity.
-func (c *chunk) selectRecords(filters ...*pb.RecordFilter) []byte {
+// selectRecords returns a copy of the records that filter selects, without spare capacity.
+func (c *chunk) selectRecords(filter *pb.RecordFilter) []byte {
 	visitRecords := func(visit func(encoded []byte)) {
-		for _, filter := range filters {
-			for _, offset := range c.offsetsByRegion[filter.RegionId] {
-				if record, _ := DecodeRecord(c.records[offset:]); record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence {
-					visit(c.records[offset:][:record.GetSize()])
-				}
+		for _, offset := range c.offsetsByRegion[filter.RegionId] {
+			if record, _ := DecodeRecord(c.records[offset:]); record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence {
+				visit(c.records[offset:][:record.GetSize()])
 			}
 		}
 	}
@@ -126,7 +124,7 @@ func (c *ChunkCache) SelectRecords(ctx context.Context, request *pb.ReadLogReque
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ReadLogResponse{Records: cached.selectRecords(listFilters(request)...), NextPosition: request.StartPosition + uint64(len(cached.records))}, nil
+	return &pb.ReadLogResponse{Records: cached.selectRecords(request.Filter), NextPosition: request.StartPosition + uint64(len(cached.records))}, nil
 }
 
 // GetCachedBytes returns the size of the chunks that the store has cached for replays.

@@ -91,7 +91,7 @@ func (s *Store) Register(server *rpc.Server) {
 	server.Handle(rpc.MethodAppendLog, s.handleAppend)
 	inspectProcedure{Method: rpc.MethodInspectLog}.Handle(server, s.handleInspect)
 	readProcedure{Method: rpc.MethodReadLog, Recycle: func(request *pb.ReadLogRequest, response *pb.ReadLogResponse) {
-		if len(listFilters(request)) == 0 {
+		if request.Filter == nil {
 			bytesutil.ReleaseBuffer(response.Records)
 		}
 	}}.Handle(server, s.handleRead)
@@ -143,16 +143,18 @@ func (s *Store) handleRead(ctx context.Context, request *pb.ReadLogRequest) (*pb
 	if span.Start >= span.End {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read log %d: range [%d, %d) is empty", request.Incarnation, span.Start, span.End)
 	}
-	if len(listFilters(request)) > 0 {
+	if request.Filter != nil {
 		return s.chunks.SelectRecords(ctx, request, func() ([]byte, error) { return s.readChunk(request.Incarnation, span) })
 	}
-	records, err := s.readChunkInto(bytesutil.AcquireBuffer(s.getChunkCapacity(span)), request.Incarnation, span)
-	return &pb.ReadLogResponse{Records: records, NextPosition: span.Start + uint64(len(records))}, err
-}
-
-func listFilters(request *pb.ReadLogRequest) []*pb.RecordFilter {
-	if request.Filter != nil {
-		return []*pb.RecordFilter{request.Filter}
+	isGroupRead := len(request.GroupFilters) > 0
+	if isGroupRead { // A group reads each chunk once, so the cache would only turn its buffer into garbage.
+		s.chunks.loadSlots <- struct{}{}
+		defer func() { <-s.chunks.loadSlots }()
 	}
-	return request.GroupFilters
+	records, err := s.readChunkInto(bytesutil.AcquireBuffer(s.getChunkCapacity(span)), request.Incarnation, span)
+	response := &pb.ReadLogResponse{Records: records, NextPosition: span.Start + uint64(len(records))}
+	if isGroupRead {
+		response.Records = FilterRecords(records, request.GroupFilters...)
+	}
+	return response, err
 }
