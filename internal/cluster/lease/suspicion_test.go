@@ -177,8 +177,8 @@ func TestHoldDownFollowsOnlyANeedlessFence(t *testing.T) {
 		stall, delay, expectedTimeout time.Duration
 		isFenced                      bool
 	}{
-		{"a fence for a stall", 200 * time.Millisecond, 30 * time.Second, minSilenceTimeout, true},
-		{"the end of the hold-down", 200 * time.Millisecond, 30 * time.Second, minSilenceTimeout, true},
+		{"a fence for a stall", 200 * time.Millisecond, holdDownPeriod - time.Second, holdDownTimeout, true},
+		{"the end of the hold-down", 200 * time.Millisecond, holdDownPeriod + time.Second, minSilenceTimeout, true},
 		{"a fence for an outage", 4 * time.Second, 30 * time.Second, minSilenceTimeout, true},
 		{"an eviction", 0, 30 * time.Second, minSilenceTimeout, true},
 		{"a stall without a fence", 200 * time.Millisecond, 30 * time.Second, minSilenceTimeout, false},

@@ -44,7 +44,7 @@ const (
 	// holdDownTimeout is the least timeout of a server for holdDownPeriod after a needless fence: one
 	// for a silence below maxStallDuration. A takeover costs about as much as a stall, and stalls come in series.
 	holdDownTimeout  = 450 * time.Millisecond
-	holdDownPeriod   = 0 * time.Minute
+	holdDownPeriod   = 2 * time.Minute
 	maxStallDuration = time.Second
 	// takeoverTimeout is the least timeout of a successor for takeoverPeriod. Its load is then at a peak,
 	// and its new regions have no standbys, so that its failover would cost far more than that wait.
