@@ -7,4 +7,4 @@ Status: fixed. The figures after the fix are from cluster tests.
 - **Cause:** The successor was a function of the holders that are live and not slow. Each return and readmission changed it, the owner dropped a working feed, and the leader selected a server whose standby did not exist yet. The flush for the new feed waited up to 7 s for a restart, and then behind copies. A region with two slow or absent holders had no successor.
 - **Fix:** The owner reports where the standby is, keeps a usable one, and may put one on a server that is no holder. See [standbys under churn](standbys.md#under-churn).
 - **Test:** `coordinator/standby_churn_test.go`, and five mutants.
-- **Remainder:** A region has no standby for about a second after its takeover, and for about three after its successor's failure; for five to six if nothing else has failed. The leader avoids a server for a minute after an impairment, which the owners do not learn, so their standbys on it are useless for that long.
+- **Remainder:** A region has no standby for about a second after its takeover, and for about three after its successor's failure; for five to six if nothing else has failed. [H1340](bug-H1340-stall-after-overlapping-failures.md) later shortened the first. The leader avoids a server for a minute after an impairment, which the owners do not learn, so their standbys on it are useless for that long.

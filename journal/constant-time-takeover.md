@@ -74,7 +74,7 @@ I first meant to keep the simpler design, because the promotion, which that tran
 | A successor dies before its first commit. | `applyActivations` adds each owner's log, through any chain of failures. The mirror and `GetRegions` are the only readers, and both call it. |
 | An activation is deleted between two reads. | `GetRegions` reads it in one transaction with the regions. |
 | The rewrite ends every client's poll again. | The stored route keeps the activation's version. |
-| A successor has promoted on a log state that was never stored. | Only a route with the announced move id proves that state. Otherwise the successor reads the manifest and the log's end, and keeps the region only if both match. |
+| A successor has promoted on a log state that was never stored. | Only a route with the announced move id proves that state. So does a [later announcement](overlapping-failures.md#a-slow-successor) that names the stored activation. Otherwise the successor reads the manifest and the log's end, and keeps the region only if both match. |
 | A successor is cut off. | Only those that have answered in this recovery are named. |
 
 The mutants of these rules begin with `takeover`. The simulation runs the same code at cluster version 4. Of 1,056 seeds from 108000 and 109000 on, at 60cc4707, 108279 and 108310 failed. In both, a flush waited 30 s for a full disk before any takeover, as in [H104](bug-H104-full-rack-refuses-writes.md).

@@ -59,6 +59,8 @@ Six servers, their coordinators and the generators on one eight-core machine, wi
 
 I expected fewer takeovers to suffice. With three, stalls above 250 ms still cost 100 ms more than in 0.3.0: the lease had lapsed, all but 256 of the waiting requests were refused, and their clients backed off. The last row removed two reads of 1.0 and 1.4 s, for which the returned server had replayed its whole log.
 
+The replicas' wait was [later replaced](silence-timeout.md) by one of the stalled server alone.
+
 Letting the returned server keep its memtables would make a needless takeover free. It was not built: they may hold records that the final log lacks. A takeover has no flush and no file copy on its path; the return of each region flushes it once, and 133 regions were back within 2 s.
 
 **A late process is not a silent machine.** During the repair after a rack's loss, a live server sent nothing for about 60 ms and was fenced. The supervisor's stall report, which the first version had deleted, came back as an ordinary request for a coordinator's lease.

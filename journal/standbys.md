@@ -59,7 +59,7 @@ Only the chosen ones were built. The figures of the others are derived.
 | | Replay the live log | The first design. After one failure, every peer's whole log would be read again, with truncation racing against it. |
 | Hot blocks | **One key in 64 requests, read on the standby** | The sample existed for splitting by load. Keys survive a compaction, and block numbers would not. Its gain in latency was not measured alone. |
 
-A server runs these flushes one at a time, from 400 ms after the feed's start. A second failure before a region's turn replays that region. The scheduler flushes inherited logs after a random 3 to 9 s, for regions without a successor.
+A server runs these flushes one at a time, from 400 ms after the feed's start, or [two at once after 100 ms](overlapping-failures.md#replacing-standbys) while a further failure is likely. A second failure before a region's turn replays that region. The scheduler flushes inherited logs after a random 3 to 9 s, for regions without a successor.
 
 ## Safety argument
 
@@ -152,7 +152,7 @@ The test's files are so small that a holder often lacks most of their bytes, whi
 
 One server had 298 regions, 2.2 times the mean. The planner alone does not get there: after 3 to 9 of 60 servers had failed in turn, with 0 to 7 racks, the highest count was 1.15 to 1.36 times the survivors' mean in the median of 30 draws, and 1.59 at most. The likely cause is a returning server: it owned nothing, so it received the regions without a healthy holder, and then its own. The choice by load now counts the regions that are to return, the standbys of such regions are spread by hashing, and a clean stop respects the limit of 1.45 times.
 
-That limit cannot hold for a region with one healthy holder. If two servers of a copyset are absent, the third owns all of its regions, which are half of a share.
+A recovery [no longer applies that limit](overlapping-failures.md#the-limit-of-a-successor). It could not hold for a region with one healthy holder. If two servers of a copyset are absent, the third owns all of its regions, which are half of a share.
 
 ## Limits
 
