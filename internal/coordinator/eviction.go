@@ -3,11 +3,16 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
+
+// standbyTimeout bounds the time for which missing standbys keep a slow server's regions on it.
+const standbyTimeout = 15 * time.Second
 
 // evictServer demotes a slow server, and fences it if a recovery would find a better owner for some region. That
 // needs no work of the slow machine, as a move does. See journal/slow-machines.md.
@@ -18,12 +23,29 @@ func (h *healthMonitor) evictServer(ctx context.Context, server *pb.Server, caus
 		}
 		h.events.recordEvent("slow", server.Name, "%s gives up its regions and receives no copies: %s", server.Name, cause)
 	}
+	if !h.waitForStandbys(ctx, server) {
+		return nil
+	}
 	planner := h.loads.newPlanner()
 	planned := planner.PlanRecovery(h.sampler.listRatedRegions(server.Incarnation), planning.RecoveryPlan{}).NewRegions
 	if slices.ContainsFunc(planned, func(region metastore.Region) bool { return planner.Candidates[region.Route.ServerId].IsEligible }) {
 		h.startFence(server, cause)
 	}
 	return nil
+}
+
+// waitForStandbys returns once no region of server would be opened from slow holders, or after standbyTimeout.
+// It reports whether server is still demoted. See journal/overlapping-failures.md.
+func (h *healthMonitor) waitForStandbys(ctx context.Context, server *pb.Server) bool {
+	for startTime := time.Now(); h.tracker.directory.GetServer(server.Id).IsDemoted(); {
+		if time.Since(startTime) >= standbyTimeout || !slices.ContainsFunc(h.sampler.listRatedRegions(server.Incarnation), h.loads.newPlanner().NeedsRemoteOpen) {
+			return true
+		}
+		if !clock.Sleep(ctx, recoveryRetryInterval) {
+			break
+		}
+	}
+	return false
 }
 
 // readmitServer ends a demotion before the end of its probation. The server must still show its speed before its regions return.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,6 +66,33 @@ func TestRackFailureSoonAfterAnEvictionFindsEveryStandby(t *testing.T) {
 		f.requireRows()
 		require.EqualValues(t, 3, f.getLeaderCounters().FenceCount.Load())
 		require.Zero(t, replays.count.Load())
+	})
+}
+
+func TestEvictionOfTheLastHealthyHolderWaitsForTheStandbys(t *testing.T) {
+	var isSlow atomic.Bool
+	options := memcluster.Options{ServerCount: 30, HasSupervisors: true, Interceptor: delayFlushes(&isSlow, 3*time.Second)}
+	runCluster(t, options, 60, func(t *testing.T, f *fixture) {
+		f.pauseBalancer()
+		// The later files, which have other holders, are smaller than these.
+		value := make([]byte, 4<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		f.writeRows(string(value))
+		require.NoError(t, f.table.Flush(t.Context()))
+		defer f.startWrites()()
+		region := f.listRegions()[0]
+		holders := slices.DeleteFunc(f.listFileHolders(region), func(name string) bool { return name == region.Server })
+		defer f.injectLatency(latencyFaults["throttle"], holders[0])()
+		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf(holders[0]) == 0 })
+		time.Sleep(6 * time.Second)
+		isSlow.Store(true)
+		f.killOwner(holders[1])
+		defer f.injectLatency(latencyFaults["throttle"], region.Server)()
+		f.waitUntil("it is demoted", func() bool { return slices.Contains(f.listSlowServers(), region.Server) })
+		time.Sleep(time.Second)
+		require.Equal(t, region.Server, f.FindOwner(tableName, region.Route.StartKey), "the flush for its standby has not ended")
+		f.waitUntil("its regions have moved", func() bool { return f.countRoutesOf(region.Server) == 0 })
+		f.requireRows()
 	})
 }
 

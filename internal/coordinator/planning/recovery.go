@@ -97,6 +97,14 @@ func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest,
 	return slices.MinFunc(choices, func(a, b *Candidate) int { return cmp.Or(p.compareLoads(a, b), cmp.Compare(a.Id, b.Id)) })
 }
 
+// NeedsRemoteOpen reports whether no eligible server has the standby of region, or most of its files. A new
+// owner would then open it by reads from slow holders, which takes far longer than any request to one of them.
+func (p *Planner) NeedsRemoteOpen(region RatedRegion) bool {
+	return len(region.Manifest.Files) > 0 && !slices.ContainsFunc(p.Eligible, func(candidate *Candidate) bool {
+		return candidate.Id == region.StandbyServerID || placement.HoldsMostBytes(region.Manifest, candidate.Id)
+	})
+}
+
 // removeLostFiles returns manifest, or a copy without the files whose loss an
 // operator accepted, and the servers that must return before the other files
 // can be read.

@@ -39,6 +39,11 @@ var standbyMutants = []mutant{
 		"replication/wal", "ShortReadSoonLeavesALateHolder",
 	},
 	{
+		"an eviction awaits the standbys of regions without a healthy holder",
+		"coordinator/eviction.go", "time.Since(startTime) >= standbyTimeout", "time.Since(startTime) >= 0",
+		"coordinator", "EvictionOfTheLastHealthyHolderWaitsForTheStandbys",
+	},
+	{
 		"a recovery awaits restarts only if most servers have restarted",
 		"coordinator/reassignment.go", "2*runningCount <= len(candidates)", "runningCount >= 0",
 		"coordinator", "ReturnOfARackDelaysNoRecovery",
