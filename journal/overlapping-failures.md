@@ -61,7 +61,7 @@ A replay takes 190 to 590 ms on real machines, and over a second on a slow one. 
 
 | Attempt | Longest replay, ms; the control's |
 | --- | --- |
-| The holder reads each chunk once for all successors (@CACHE@, removed by the next commit) | 456, 708; 721 |
+| The holder reads each chunk once for all successors (f93578a6, removed by 7155a61c) | 456, 708; 721 |
 | Up to 32 segments at once instead of 8, with a slow link and 95 MiB of log | 571; 554 |
 
 I expected twelve successors to share a log. The regions without a standby go to three or four, and the cache's new memory cost what the sharing saved. The second attempt had only 12 segments, so it says little about a full log.

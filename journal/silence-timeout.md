@@ -16,7 +16,7 @@ Twelve servers on seven cores, by [this method](overlapping-failures.md#method).
 | --- | --- | --- | --- |
 | The replicas (0.6.0) | 2; 3 | 844; 1,316 | 178 and 516; 508 and 485 |
 | **The fenced server** (9d220ba3) | 2; 8 | 1,055; 1,745 | 92 and 117; 161 and 510 |
-| Nobody (@NONE@) | 3; 11 | 827; 2,475 | 103 and 110; 103 and 121 |
+| Nobody (8ab7e146, removed by 5485f2d9) | 3; 11 | 827; 2,475 | 103 and 110; 103 and 121 |
 
 So the price is paid where long stalls hit all servers alike: each is fenced once in two minutes. The 510 ms are a server that had itself been fenced before.
 
