@@ -53,7 +53,7 @@ The two waits overlap, so the first change gains nothing by itself. Six of the l
 
 ## The last healthy holder
 
-On 60 servers at 0e9eb7a0, a server was evicted 4 s after a rack's cut. Of its 198 regions, 58 needed another replica set, and 60 were replayed. Their new owners read the files from evicted servers, took up to 12.9 s to open them, and then up to 5 s for a read. An eviction now waits up to 15 s until every region has its standby or most of its files on a healthy server. Only a test in simulated time shows that. A first version waited without a limit, and in 2 of about 110 runs of that test it still waited after two minutes. I did not find out why.
+On 60 servers at 0e9eb7a0, a server was evicted 4 s after a rack's cut. Of its 198 regions, 58 needed another replica set, and 60 were replayed. Their new owners read the files from evicted servers, took up to 12.9 s to open them, and then up to 5 s for a read. An eviction now waits up to 15 s until every region has its standby or most of its files on a healthy server. Only a test in simulated time shows that. A first version waited without a limit, and in 2 of about 110 runs of that test it still waited after two minutes. There the flush's manifest was stored, but the owner had not learned that after 15 s. The test delayed each such commit by a second; I did not trace it further.
 
 ## A cheaper replay
 
