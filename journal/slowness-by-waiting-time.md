@@ -70,7 +70,7 @@ Three servers at a time were slow, for 55 s at 13,000 operations a second, again
 | b6a191db | 1,120; 6,671; 1,310 | 1; 11; 2 | 12; 23; 20 | 14.4; 18.9; 14.5 | 3; 4; 3 |
 | 6bacb5db | 760; 1,201; 756 | 0; 1; 0 | 9; 7; 3 | 8.3; 6.6; 7.8 | 8; 8; 7 |
 
-FINAL
+
 
 ## Healthy servers
 

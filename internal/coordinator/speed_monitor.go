@@ -23,8 +23,9 @@ const (
 	// roundDuration is how long a comparison keeps the same peers.
 	roundDuration = 250 * time.Millisecond
 	// maxComparisonCount bounds the concurrent comparisons. Those beyond maxMildComparisonCount
-	// need a probe of serverhealth.SevereLatency, so that mildly slow servers hide no stalling one.
+	// need a probe of maxMildLatency, so that mildly slow servers hide no stalling one.
 	maxComparisonCount, maxMildComparisonCount = 6, 2
+	maxMildLatency                             = 50 * time.Millisecond
 	// peerLatencyLifetime is how long probing uses the peers' latency of the last round.
 	peerLatencyLifetime = 2 * time.Second
 )
@@ -116,7 +117,7 @@ func (m *speedMonitor) getProbeThreshold(metric *latencyMetric) time.Duration {
 // compareWithPeers adds rounds to c until its verdict is final, and records a slowness.
 func (m *speedMonitor) compareWithPeers(ctx context.Context, server *pb.Server, c *comparison) {
 	defer m.comparisonCount.Add(-1)
-	if count := m.comparisonCount.Add(1); count > maxComparisonCount || count > maxMildComparisonCount && c.triggerLatency < serverhealth.SevereLatency {
+	if count := m.comparisonCount.Add(1); count > maxComparisonCount || count > maxMildComparisonCount && c.triggerLatency < maxMildLatency {
 		return
 	}
 	for isSlow, isFinal := false, false; !isFinal; {

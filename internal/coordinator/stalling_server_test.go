@@ -145,8 +145,8 @@ func TestMuchSlowerServerDisplacesTheFastestEvictedOne(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.ElementsMatch(t, []string{"server-1", "server-2"}, f.listSlowServers())
 
-		defer f.injectLatency(newLinkFault(70*time.Millisecond), "server-3")()
-		time.Sleep(1500 * time.Millisecond)
+		defer f.injectLatency(newLinkFault(140*time.Millisecond), "server-3")()
+		time.Sleep(2500 * time.Millisecond)
 		require.Zero(t, f.countRoutesOf("server-3"))
 		time.Sleep(20 * time.Second)
 		require.ElementsMatch(t, []string{"server-2", "server-3"}, f.listSlowServers())
@@ -202,7 +202,7 @@ func TestDisplacedServerReplaysNoLog(t *testing.T) {
 		defer f.injectLatency(newLinkFault(10*time.Millisecond), "server-1")()
 		defer f.injectLatency(newLinkFault(13*time.Millisecond), "server-2")()
 		time.Sleep(20 * time.Second) // The owners move their standbys to other servers.
-		defer f.injectLatency(newLinkFault(70*time.Millisecond), "server-3")()
+		defer f.injectLatency(newLinkFault(140*time.Millisecond), "server-3")()
 		f.waitUntil("it is evicted", func() bool { return f.countRoutesOf("server-3") == 0 })
 		require.False(t, f.isEvicted("server-1"))
 		f.KillServer("server-4") // It has reported no standbys of the regions that it has just received.

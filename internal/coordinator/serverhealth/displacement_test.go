@@ -20,12 +20,12 @@ func TestLimitOfSlowServersKeepsTheSlowestEvicted(t *testing.T) {
 		expected     string
 	}{
 		{"the slowest are evicted first", "lll", []time.Duration{20, 40, 30}, ".MM"},
-		{"a severe latency displaces the fastest", "LLl", []time.Duration{20, 10, 100}, ".R."},
-		{"a mild one does not", "LLl", []time.Duration{1, 1, 40}, "..."},
-		{"nor one like those of the evicted servers", "LLl", []time.Duration{90, 80, 100}, "..."},
-		{"an unknown latency is not displaced", "LLl", []time.Duration{0, 0, 100}, "..."},
-		{"recent fences delay no severe eviction", "rrl", []time.Duration{0, 0, 100}, "..M"},
-		{"unless they are half of the machines", "rrrrl", []time.Duration{0, 0, 0, 0, 100}, "....."},
+		{"a severe latency displaces the fastest", "LLl", []time.Duration{20, 10, 300}, ".R."},
+		{"a mild one does not", "LLl", []time.Duration{1, 1, 140}, "..."},
+		{"nor one like those of the evicted servers", "LLl", []time.Duration{190, 180, 300}, "..."},
+		{"an unknown latency is not displaced", "LLl", []time.Duration{0, 0, 300}, "..."},
+		{"recent fences delay no severe eviction", "rrl", []time.Duration{0, 0, 300}, "..M"},
+		{"unless they are half of the machines", "rrrrl", []time.Duration{0, 0, 0, 0, 300}, "....."},
 	} {
 		var servers []*Evidence
 		for index := range 10 {

@@ -37,8 +37,9 @@ const (
 	// highLatencyLifetime is how long an observation of high latency counts.
 	highLatencyLifetime = 500 * time.Millisecond
 	// SevereLatency is where only demoted machines count against that limit, and a server displaces
-	// one of them whose latency is displacementFactor times lower.
-	SevereLatency      = 50 * time.Millisecond
+	// one of them whose latency is displacementFactor times lower. An idle machine looks fast, so with a lower
+	// value the slow servers would displace each other without end.
+	SevereLatency      = 250 * time.Millisecond
 	displacementFactor = 2
 )
 
