@@ -80,15 +80,19 @@ func TestOverfullSuccessorShedsRegionsUntilTheEvictedServersReturn(t *testing.T)
 	const serverCount, meanCount = 24, 48
 	runCluster(t, memcluster.Options{ServerCount: serverCount, HasSupervisors: true}, serverCount*meanCount, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
-		expectedOwners, expectedSets, holders := f.listOwners(), f.listReplicaSets(), f.listFileHolders(f.listRegions()[0])
+		holders := f.listFileHolders(f.listRegions()[0])
+		for _, region := range f.listRegions()[1:6] { // The counts are still even enough.
+			require.NoError(t, f.table.MoveRegion(t.Context(), region.Route.StartKey, holders[0]))
+		}
+		expectedOwners, expectedSets := f.listOwners(), f.listReplicaSets()
 		removeLatency := f.injectLatency(latencyFaults["throttle"], holders[1:]...)
 		f.waitUntil("both are evicted", func() bool { return f.countRoutesOf(holders[1])+f.countRoutesOf(holders[2]) == 0 })
 		crashedName := f.listFileHolders(f.listRegions()[2*serverCount])[1] // That is another copyset of the same owner.
 		f.KillServer(crashedName)
 		time.Sleep(6 * time.Second)
-		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(f.countRegionsByServer()))), meanCount*135/100)
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(f.countRegionsByServer()))), meanCount*147/100)
 		moveCount := f.getLeaderCounters().MoveCount.Load()
-		require.Positive(t, moveCount)
+		require.Greater(t, moveCount, uint64(5))
 		time.Sleep(10 * time.Second)
 		require.Equal(t, moveCount, f.getLeaderCounters().MoveCount.Load())
 		for _, server := range f.getStatus().Servers {

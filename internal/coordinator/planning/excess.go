@@ -13,9 +13,9 @@ type CountLevel struct{ activeFactor, presentFactor, extraCount float64 }
 
 var (
 	// The regions of absent servers go to few successors. One above excessLevel passes regions to their other holders.
-	excessLevel = CountLevel{1.35, 1.08, 8}
+	excessLevel = CountLevel{1.47, 1.08, 8}
 	// RestLevel is where that ends. No region returns to a server at this level.
-	RestLevel = CountLevel{1.25, 1.04, 4}
+	RestLevel = CountLevel{1.38, 1.04, 4}
 )
 
 // ComputeCount returns the level in a cluster of servers with regionCount regions.

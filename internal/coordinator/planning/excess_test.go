@@ -35,7 +35,7 @@ func TestSuccessorsOfATenthAndOfARackShedTheirExcess(t *testing.T) {
 		for _, index := range order[:6] {
 			s.stopServers(s.servers[index])
 			s.runPass()
-			require.LessOrEqual(t, getMaxShare(), 1.36)
+			require.LessOrEqual(t, getMaxShare(), 1.47)
 		}
 		earlierShare, earlierMoveCount := getMaxShare(), s.moveCount
 		s.stopServers(slices.DeleteFunc(slices.Clone(s.servers), func(server *pb.Server) bool { return !server.Live || server.Rack != s.servers[order[6]].Rack })...)
