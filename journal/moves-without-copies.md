@@ -4,7 +4,7 @@
 
 | Target on 60 servers | Before | Now | |
 | --- | --- | --- | --- |
-| The busiest server has at most 1.5 times the mean of regions | 1.68 to 1.77 for the whole outage of a rack | 1.41 to 1.42 after the next pass | Met, [except until that pass](#what-stands-in-the-way) |
+| The busiest server has at most 1.5 times the mean of regions | 1.68 to 1.77 for the whole outage of a rack | 1.41 to 1.42 after the next pass | Met in simulation, [except until that pass](#what-stands-in-the-way); **missed** [on 60 machines](#the-levels) |
 | A saturated server is relieved within 15 s | 21 s to over 25 | 11 to 12 s | Met on one machine for added load; **missed** for [withheld time](#a-starved-server) |
 
 The first row is simulated. [One trial on 60 machines](#on-60-machines) missed the second target with 31 s, and led to two further rules. Its busiest server had 1.39 times the mean in the median second, and at most 1.82; about 3,100 of its 11,800 moves were for that. 0.6.0 had 1.45 and 1.99 on the same machines, and its hot server still delayed reads by 17 s after 40 s.
@@ -30,7 +30,7 @@ My first guess was that returns were stuck behind their doubling delay, or that 
 | Move regions to a holder below the rest level | Planner alone, two seeds: 1.75 fell to 1.58, and 1.86 to 1.71. The holders of a full server's files are successors of the same servers. |
 | **Move along the shortest chain of holders** | Planner alone, 30 seeds: 1.53 to 1.86 fell to 1.37 to 1.47, with 120 to 655 moves and no copy. Six evictions without a rack stayed at or below 1.34, with 0 to 94 moves. |
 
-It starts above 1.35 times the mean of all servers, or 1.08 times that of the present ones if that is more, and ends at 1.25 and 1.04. A server takes its regions back only up to the second level, and `check-stop` does not wait for the others. With only one absent server nothing is shed: five servers otherwise moved regions during each restart.
+It starts above 1.47 times the mean of all servers, or 1.08 times that of the present ones if that is more, and ends at 1.38 and 1.04. The figures of this section are of [the first levels](#the-levels), 1.35 and 1.25. A server takes its regions back only up to the second level, and `check-stop` does not wait for the others. With only one absent server nothing is shed: five servers otherwise moved regions during each restart.
 
 | The model, 120 s, three seeds | Without | With |
 | --- | --- | --- |
@@ -40,6 +40,17 @@ It starts above 1.35 times the mean of all servers, or 1.08 times that of the pr
 | Regions that were recovered without a standby | 309; 321; 530 | 312; 326; 398 |
 
 **The cost** is 13 to 51% more moves, each with a flush and a cold cache. The counts of regions without a standby are mostly the model's own, which evicts servers again as their regions return, and vary between runs of one seed. Its moves take no time. With 18 real processes, a round trip of 2 ms and five servers paused, 42 moves took 0.4 s, and the longest read beside 164 later ones took 28 ms (one run).
+
+### The levels
+
+A second trial on 60 machines (ce710e6f) had worse hosts, 68 evictions, and 7 to 12 servers without regions in most seconds. **It made 8,964 of these moves and 13,557 returns in five minutes, and its busiest server still had 1.59 times the mean in the median second,** and at most 2.15. Whether those moves added to its stalls was not traced. With ten servers absent, the others have 1.2 times the mean on average, so a level of 1.25 needs long chains after every change.
+
+| Levels | The planner alone, eleven evictions in turn, 12 seeds: highest share; mean number of moves |
+| --- | --- |
+| 1.35 and 1.25 | 1.43; 403 |
+| **1.47 and 1.38** (73eea7e2) | 1.47; 102 |
+
+After six evictions and a rack they give 1.59 to 1.86, and then 1.42 to 1.47. Counting the servers that await their regions as absent showed no effect in a test, and was dropped.
 
 ### What stands in the way
 
@@ -108,7 +119,7 @@ Since then a hot server has at most six pending copies of large regions, so the 
 | a6c21e1e | 0.72–0.85; 0.96–1.20 | 118 to 245 |
 | With both rules | 0.33–0.45; 0.45–0.56 | 248 to 963 |
 
-That accepts the cost of the third row above. On the fourteen local processes, two alternating pairs were calm after 11 and 12 s with both rules (15825b34), and after 11 and 12 s without. Their longest gets took 4.4 and 1.6 s, against 0.8 and 2.0, so that case shows no gain. The first run with the rules also ended in a stall of 6 s, which delayed the coordinators' heartbeats too, and was not traced. The rules had not run on real machines when this was written. Regions still return to a server whose requests wait, and those that returned in the last 5 s cannot leave.
+That accepts the cost of the third row above. On the fourteen local processes, two alternating pairs were calm after 11 and 12 s with both rules (15825b34), and after 11 and 12 s without. Their longest gets took 4.4 and 1.6 s, against 0.8 and 2.0, so that case shows no gain. The first run with the rules also ended in a stall of 6 s, which delayed the coordinators' heartbeats too, and was not traced. The rules had not run on real machines when this was written. In the second trial, also without them, the moves began after 5 s and the hot server had 76 of 165 regions after 24 s, but reads timed out until the load ended; that was not traced. Regions still return to a server whose requests wait, and those that returned in the last 5 s cannot leave.
 
 ## Compatibility
 

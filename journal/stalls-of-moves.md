@@ -16,7 +16,7 @@ Two runs of 240 s, of 0.6.0 and of 9aad3b94, had the main job's load for each se
 
 So a return costs 13 ms in the median second. The 401 ms in one rack's return were on another server, which was losing 55% of its time. On 60 machines, 52 of 1,400 seconds had a stall above 300 ms, so a window of 15 s often contains one. That probably explains [the returns of 150 to 740 ms](where-the-time-goes.md#the-second-run), but those logs were not examined.
 
-A later trial of 0e9eb7a0 had 60 machines, 40 billion rows and far worse hosts. With under 20% withheld, the median and the 90th percentile were 24 and 88 ms in 5,626 calm seconds, 47 and 90 in 24 of a stop, and 65 and 236 in 222 of a return. The longest second of a stop took 97 ms, and of a return 518. **So returns there still stalled longer than calm seconds,** by more than a commit. That was not traced; the target's cold cache is the first thing to examine.
+A later trial of 0e9eb7a0 had 60 machines, 40 billion rows and far worse hosts. With under 20% withheld, the median and the 90th percentile were 24 and 88 ms in 5,626 calm seconds, 47 and 90 in 24 of a stop, and 65 and 236 in 222 of a return. The longest second of a stop took 97 ms, and of a return 518. **So returns there still stalled longer than calm seconds,** by more than a commit. The median was 41 ms two seconds before a return, 73 during it, and 34 two seconds after it, so the moves cause that, and not a cold cache. Their phases were not timed there.
 
 ## On one machine
 
