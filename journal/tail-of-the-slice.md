@@ -1,6 +1,6 @@
 # The tail at ten times the load
 
-**Decision.** A client leaves most of its work for a failover until its poll's renewal, and a coordinator collects garbage ahead of a takeover. Local generators collect as rarely as remote ones. The servers' collections and the event loop are unchanged: no variant gained reliably.
+**All three targets are missed, and `bench` now reports more slow reads than 0.6.0's did.** A client leaves most of its work for a failover until its poll's renewal, and a coordinator collects garbage ahead of a takeover. Local generators collect as rarely as remote ones. The servers' collections and the event loop are unchanged: no variant gained reliably.
 
 ## Method
 
@@ -56,7 +56,7 @@ I suspected the loop's time slices. Once a backlog's workers have over half of t
 | Idle workers keep their processors | 3,724; 1,853 | | |
 | The runtime's periodic kind, without idle marking: eight processors; no added ones | 5,449; 4,008 and 6,492; 3,764 | | |
 
-The first column seemed to confirm it, but its generators were collecting too. In the last, over half of the collections of each variant cost at most three slow reads, and a few decide the sum. Only the variant without slices was ahead in each series, and it was behind in three of the last six runs. It also leaves a saturated server's replication and lease to the runtime's poll of every 10 ms. So b2e610fb removed both committed designs. **What turns some collections into a burst is still unknown.** The linker refuses the private variable that starts the periodic kind, so that was only an experiment.
+The first column seemed to confirm it, but its generators were collecting too. In the last, over half of the collections of each variant cost at most three slow reads, and a few decide the sum. Only the variant without slices was ahead in each series, and it was behind in four of the last six runs. It also leaves a saturated server's replication and lease to the runtime's poll of every 10 ms. So b2e610fb removed both committed designs. **What turns some collections into a burst is still unknown.** The linker refuses the private variable that starts the periodic kind, so that was only an experiment.
 
 A `GOGC` of 200 would probably move all collections out of this benchmark's 60 s. I did not build it: a server whose cache is full collects at its memory limit, and would gain nothing.
 
@@ -70,9 +70,26 @@ With [owned rows](long-scans.md), each generator collected every 3.6 s instead o
 
 ## The run with a calm p99 of 12 ms
 
-It is the host. In the one such run that was traced, the p99 was 15 ms and the host withheld 46 CPU-seconds, against 1 and 2 in the others. Its bursts lasted 300 to 800 ms on all servers and generators at once, mostly without a collection, and the servers' profile was the usual one. A mean of 0.8 cores hides that they are withheld in a few seconds, in which the machine cannot keep up.
+It was the host in the runs that were traced, but [not in every later one](#the-final-comparison). In the first, the p99 was 15 ms and the host withheld 46 CPU-seconds, against 1 and 2 in the others. Its bursts lasted 300 to 800 ms on all servers and generators at once, mostly without a collection, and the servers' profile was the usual one. A mean of 0.8 cores hides that they are withheld in a few seconds, in which the machine cannot keep up.
 
 I suspected first touches of the virtual machine's memory, because the first run is often the worst. But after 113 GB had been touched in advance, the next four runs had 6 to 166 CPU-seconds withheld, over 13 minutes, and only the last two were calm. On another machine all six runs had 22 to 113. **Compare no run whose `stolen_cpu_seconds` exceeds about 5.**
+
+## The final comparison
+
+Idle, three alternating runs, each side with its own generator. **Those of 0.6.0 reuse rows and the later ones own them**, so this does not compare the servers. The silence is of a shorter run, with ten readings a meter. No request failed, no reply was wrong, and no server was fenced falsely. The host withheld 170 and 12 CPU-seconds in the runs marked *, and at most 3 in the others.
+
+| | c0b3fd3d | 98e5f19a | Target |
+| --- | --- | --- | --- |
+| Slow reads of 10 million | 1,965,144*; 14,260; 6,740 | 392,189; 29,464; 52,539 | A quarter: **missed** |
+| In calm bursts of one server | 16,420*; 7,845; 2,749 | 4,900; 5,378; 6,390 | |
+| Of one generator | 991*; 276; 178 | 14,452; 13,211; 16,255 | |
+| In other calm bursts | 1,872,580*; 10; 6 | 342,922; 5,466; 26,030 | |
+| Calm read p99, ms | 165*; 2.3; 1.9 | 33.5; 4.1; 6.2 | |
+| Generators' cores | 12.0*; 10.9; 10.6 | 13.0; 11.6; 11.8 | |
+| Longest read at the crash, ms | 148*; 61; 36 | 91; 47; 50 | 20: **missed** |
+| With a silent machine | 227*; 163; 106 | 149; 240; 144 | 100: **missed** |
+
+Nearly all added slow reads are calm ones, outside the bursts of servers. The first run of 98e5f19a had them although its host withheld only 1 CPU-second, so withheld time does not explain every bad run. It was not traced.
 
 ## What stands in the way
 
