@@ -8,11 +8,17 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/serverhealth"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// standbyTimeout bounds the time for which missing standbys keep a slow server's regions on it.
-const standbyTimeout = 15 * time.Second
+const (
+	// Missing standbys keep a slow server's regions on it for at most replayTimeout, which covers their flushes and
+	// a report. If no healthy server has a region's files either, the bound is standbyTimeout.
+	replayTimeout, standbyTimeout = 4 * time.Second, 15 * time.Second
+	// From maxAwaitedLatency on, the slow server delays its requests more than a replay would.
+	maxAwaitedLatency = 250 * time.Millisecond
+)
 
 // evictServer demotes a slow server, and fences it if a recovery would find a better owner for some region. That
 // needs no work of the slow machine, as a move does. See journal/slow-machines.md.
@@ -34,11 +40,18 @@ func (h *healthMonitor) evictServer(ctx context.Context, server *pb.Server, caus
 	return nil
 }
 
-// waitForStandbys returns once no region of server would be opened from slow holders, or after standbyTimeout.
+// waitForStandbys returns once the regions of server have standbys, or after the timeouts above.
 // It reports whether server is still demoted. See journal/overlapping-failures.md.
 func (h *healthMonitor) waitForStandbys(ctx context.Context, server *pb.Server) bool {
 	for startTime := time.Now(); h.tracker.directory.GetServer(server.Id).IsDemoted(); {
-		if time.Since(startTime) >= standbyTimeout || !slices.ContainsFunc(h.sampler.listRatedRegions(server.Incarnation), h.loads.newPlanner().NeedsRemoteOpen) {
+		planner := h.loads.newPlanner()
+		isAwaited := planner.NeedsRemoteOpen
+		h.updateEvidence(server, func(e *serverhealth.Evidence) {
+			if e.Latency < maxAwaitedLatency && time.Since(startTime) < replayTimeout {
+				isAwaited = planner.LacksStandby
+			}
+		})
+		if time.Since(startTime) >= standbyTimeout || !slices.ContainsFunc(h.sampler.listRatedRegions(server.Incarnation), isAwaited) {
 			return true
 		}
 		if !clock.Sleep(ctx, recoveryRetryInterval) {

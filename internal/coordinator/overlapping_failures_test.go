@@ -69,6 +69,21 @@ func TestRackFailureSoonAfterAnEvictionFindsEveryStandby(t *testing.T) {
 	})
 }
 
+func TestSimultaneousEvictionsReplayNoRegion(t *testing.T) {
+	replays := newReplayCounter()
+	runCluster(t, memcluster.Options{ServerCount: 8, Logger: slog.New(replays)}, 8*24, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		defer f.startWrites()()
+		time.Sleep(3 * time.Second)
+		defer f.injectLatency(latencyFaults["throttle"], "server-1")()
+		time.Sleep(100 * time.Millisecond)
+		defer f.injectLatency(latencyFaults["throttle"], "server-2")()
+		f.waitUntil("their regions have moved", func() bool { return f.countRoutesOf("server-1")+f.countRoutesOf("server-2") == 0 })
+		f.requireRows()
+		require.Zero(t, replays.count.Load())
+	})
+}
+
 func TestEvictionOfTheLastHealthyHolderWaitsForTheStandbys(t *testing.T) {
 	var isSlow atomic.Bool
 	options := memcluster.Options{ServerCount: 30, HasSupervisors: true, Interceptor: delayFlushes(&isSlow, 3*time.Second)}

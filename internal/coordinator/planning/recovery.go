@@ -77,8 +77,8 @@ func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest,
 	if owner := p.Candidates[route.ServerId]; owner != nil && owner.IsEligible {
 		return owner
 	}
-	successor := p.Candidates[region.StandbyServerID]
-	if successor == nil || successor.IsImpaired || successor.State != pb.Server_STATE_ACTIVE {
+	successor := p.findStandbyHolder(region)
+	if successor == nil {
 		holderIDs := slices.DeleteFunc(slices.Clone(manifest.ReplicaServerIds), func(serverID uint64) bool { return !placement.HoldsMostBytes(manifest, serverID) })
 		successor = p.Candidates[p.selectSuccessor(route.RegionId, p.servers[route.ServerId], holderIDs)]
 	}
@@ -97,11 +97,23 @@ func (p *Planner) selectRecoveryOwner(region RatedRegion, manifest *pb.Manifest,
 	return slices.MinFunc(choices, func(a, b *Candidate) int { return cmp.Or(p.compareLoads(a, b), cmp.Compare(a.Id, b.Id)) })
 }
 
+// findStandbyHolder returns the server with the reported standby of region, or nil unless it may own regions.
+func (p *Planner) findStandbyHolder(region RatedRegion) *Candidate {
+	successor := p.Candidates[region.StandbyServerID]
+	if successor == nil || successor.IsImpaired || successor.State != pb.Server_STATE_ACTIVE {
+		return nil
+	}
+	return successor
+}
+
+// LacksStandby reports whether a recovery would find no reported standby of region.
+func (p *Planner) LacksStandby(region RatedRegion) bool { return p.findStandbyHolder(region) == nil }
+
 // NeedsRemoteOpen reports whether no eligible server has the standby of region, or most of its files. A new
 // owner would then open it by reads from slow holders, which takes far longer than any request to one of them.
 func (p *Planner) NeedsRemoteOpen(region RatedRegion) bool {
-	return len(region.Manifest.Files) > 0 && !slices.ContainsFunc(p.Eligible, func(candidate *Candidate) bool {
-		return candidate.Id == region.StandbyServerID || placement.HoldsMostBytes(region.Manifest, candidate.Id)
+	return len(region.Manifest.Files) > 0 && p.LacksStandby(region) && !slices.ContainsFunc(p.Eligible, func(candidate *Candidate) bool {
+		return placement.HoldsMostBytes(region.Manifest, candidate.Id)
 	})
 }
 
