@@ -1,6 +1,6 @@
 # The tail at ten times the load
 
-**All three targets are missed, and `bench` now reports more slow reads than 0.6.0's did.** A client leaves most of its work for a failover until its poll's renewal, and a coordinator collects garbage ahead of a takeover. Local generators collect as rarely as remote ones. The servers' collections and the event loop are unchanged: no variant gained reliably.
+**All three targets are missed, and `bench` now reports more slow reads than 0.6.0's did.** A client leaves most of its work for a failover until its poll's renewal, and a coordinator collects garbage ahead of a takeover. The servers' collections, the event loop and the generators' heap are unchanged: no variant gained reliably.
 
 ## Method
 
@@ -66,7 +66,15 @@ A coordinator's heap is about 10 MB, and a takeover's own allocations started a 
 
 ## The generators
 
-With [owned rows](long-scans.md), each generator collected every 3.6 s instead of once a minute, and each mark covers the connections of 133 clients. The calm read p99 of the short run rose from 1.6–1.8 ms to 5.6 (idle, one calm run). Local generators now have the 2 GiB that remote ones had, within a quarter of the machine's memory. They then did not collect in three runs of 18 s, and the calm p99 was within that of reused rows (f749b7d2: 7.1, 4.3 and 3.2 ms against 9.1, 4.5 and 3.4, beside the servers' forced collections). **This changes the benchmark, and no user's process.**
+With [owned rows](long-scans.md), each generator collected every 3.6 s instead of once a minute, and each mark covers the connections of 133 clients. The calm read p99 of the short run rose from 1.6–1.8 ms to 5.6 (idle, one calm run). f749b7d2 gave local generators the 2 GiB of remote ones, and the final comparison had it. They then did not collect in three runs of 18 s. But it gained nothing in a direct comparison, and the commit with this table removed it. These are three alternating runs of 98e5f19a for 6 s with a crash (idle, ten readings a meter; * over 7 CPU-seconds withheld):
+
+| Rows; heap | Calm read p99, ms | Calm slow reads | Longest read at the crash, ms |
+| --- | --- | --- | --- |
+| Reused; 256 MiB, as in 0.6.0 | 105*; 2.5; 3.2 | 458,661*; 0; 48 | 173*; 46; 42 |
+| Owned; 256 MiB | 5.0; 4.3; 4.4 | 573; 365; 1,414 | 37; 49; 44 |
+| Owned; 2 GiB | 11.4*; 5.1; 3.0 | 10,754*; 1,269; 318 | 197*; 50; 36 |
+
+So the added calm slow reads come with owned rows, and not only from their collections. **No run resolves a gain of the clients' change in the longest read.**
 
 ## The run with a calm p99 of 12 ms
 

@@ -17,10 +17,9 @@ import (
 const (
 	// heapGrowthFactor trades memory for rarer collections, which delay sends.
 	heapGrowthFactor = 5
-	// A generator does not collect below minMemoryBytes, or its share of a quarter of the machine's memory.
-	// Each collection marks the connections of all its clients, and delays them together.
-	minMemoryBytes       = 2 << 30
-	initialHugePageBytes = 256 << 20
+	// A generator does not collect below these sizes, or a quarter of the memory. A remote one has a machine of its own.
+	minLocalMemoryBytes  = 256 << 20
+	minRemoteMemoryBytes = 2 << 30
 	// populatedBytes exceeds what a generator's clients allocate in a cold start.
 	populatedBytes     = 192 << 20
 	heapSampleInterval = time.Second
@@ -28,15 +27,15 @@ const (
 
 // prepareHeap spares a generator the costs that its clients would not have as separate processes:
 // they would share no TLB, and each would have its own page faults. See journal/client-cost.md.
-func prepareHeap(ctx context.Context, isRemote bool, generatorCount int) {
-	minBytes := int64(minMemoryBytes)
-	if isRemote { // It has a machine of its own.
-		generatorCount = 1
+func prepareHeap(ctx context.Context, isRemote bool) {
+	minBytes := int64(minLocalMemoryBytes)
+	if isRemote {
+		minBytes = minRemoteMemoryBytes
 	}
 	if availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
-		minBytes = min(minBytes, int64(availableBytes/4)/int64(generatorCount))
+		minBytes = min(minBytes, int64(availableBytes/4))
 	}
-	processors.UseHugePages(ctx, 2*int(minBytes), int(min(minBytes, initialHugePageBytes)))
+	processors.UseHugePages(ctx, 2*int(minBytes), int(min(minBytes, minLocalMemoryBytes)))
 	collectOnGrowthOnly(minBytes)
 	if isRemote {
 		go collectAheadOfLimit(ctx)

@@ -104,7 +104,7 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxGeneratorThreadCount))
 	}
-	prepareHeap(ctx, !f.isChild, f.generatorCount)
+	prepareHeap(ctx, !f.isChild)
 	store, err := backend.OpenStore(ctx)
 	if err != nil {
 		return err
