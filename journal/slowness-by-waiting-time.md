@@ -1,6 +1,6 @@
 # Slowness by waiting time
 
-**Decision.** A server is slow if a probe is late during a third of the time. Three probes over 100 ms need no further confirmation. At the limit of a tenth, a much slower server displaces the fastest evicted one.
+**Decision.** A server is slow if a probe is late during a third of the time. Three probes over 100 ms need no further confirmation. At the limit of a tenth, a server with a mean of 250 ms displaces the fastest evicted one. **The target of no stall above 1 s is missed.** Displacement from 50 ms on met it in most local runs, but [failed on 60 servers](#the-threshold-of-displacement).
 
 This replaces the figure of a round in [the earlier design](slow-machines.md), which missed [long pauses](bug-B2001-stalling-server-is-not-evicted.md).
 
@@ -28,13 +28,13 @@ The variants took turns on three seeds that I had not tuned to. No reply was wro
 | | Longest stall, ms | Seconds above 1 s | Above 300 ms | Slow reads, % |
 | --- | --- | --- | --- | --- |
 | Before (b6a191db) | 1,257; 1,501; 1,301 | 1; 4; 6 | 20; 17; 19 | 14.8; 13.2; 14.0 |
-| **The new rule, three stalls and displacement** (b14f701a) | 664; 604; 737 | 0; 0; 0 | 3; 2; 7 | 8.9; 5.4; 9.7 |
+| The new rule, three stalls, and displacement from 50 ms (b14f701a) | 664; 604; 737 | 0; 0; 0 | 3; 2; 7 | 8.9; 5.4; 9.7 |
 | Without the three stalls | 812; 1,176; 421 | 0; 1; 0 | 10; 5; 3 | 9.5; 7.2; 7.2 |
 | Without displacement | 1,963; 7,549; 3,228 | 7; 22; 10 | 17; 33; 21 | 14.4; 14.3; 18.2 |
 | Instead of it, a fence beyond the limit, as for silence (903fc1a7) | 416; 5,479; 878 | 0; 5; 0 | 4; 10; 7 | 8.4; 11.1; 10.1 |
 | Instead of the fence, moves of the hottest regions first (345e9c76) | 2,400; 3,641; 1,755 | 10; 12; 10 | 41; 38; 28 | 14.6; 11.8; 11.4 |
 
-- **Displacement is the gain.** The rule alone is worse than before. I did not trace that; its more frequent probes may weigh on a server with a tenth of a core.
+- **Displacement is the gain here.** The rule alone is worse than before. I did not trace that; its more frequent probes may weigh on a server with a tenth of a core.
 - **The three stalls** shorten a verdict from about 1.3 s to as little as 0.5 s. Their gain in these runs is within the noise.
 - **Moves** need a flush on the machine that has no cycles, as [before](slow-machines.md#the-fence-again).
 - **A fence beyond the limit** leaves the server among the successors. Its 5.5 s were replays on such a server. It also lets half of the machines leave on weak evidence.
@@ -48,7 +48,7 @@ The old figure discarded the longest probe because of lost packets. Now a probe 
 
 Replayed on the real trace, single rounds of servers that lost 30, 40, 50 and 60% were late in 15, 36, 58 and 97% of the cases, against 26, 47, 66 and 93% by the old figure.
 
-From a mean of 50 ms on, a server displaces an evicted one whose last check was twice as fast, and recent failovers do not count against its limit. The displaced server is then [unproven](slow-machines.md#a-return-after-a-silence).
+From a mean of 250 ms on, a server displaces an evicted one whose last check was twice as fast, and recent failovers do not count against its limit. The displaced server is then [unproven](slow-machines.md#a-return-after-a-silence).
 
 ## Wrong first versions
 
@@ -70,7 +70,22 @@ Three servers at a time were slow, for 55 s at 13,000 operations a second, again
 | b6a191db | 1,120; 6,671; 1,310 | 1; 11; 2 | 12; 23; 20 | 14.4; 18.9; 14.5 | 3; 4; 3 |
 | 6bacb5db | 760; 1,201; 756 | 0; 1; 0 | 9; 7; 3 | 8.3; 6.6; 7.8 | 8; 8; 7 |
 
+With two slow servers and three further seeds, 133529f6 had longest stalls of 2,074, 840 and 347 ms. In the first of those runs, six seconds stalled nearly all servers.
 
+## The threshold of displacement
+
+On [60 servers](tail-on-sixty-servers.md), more than a tenth of the hosts were slow at all times. An evicted server is nearly idle, so it looked twice as fast as any loaded one, and they displaced each other without end. One trial had 75 evictions, 70 displacements, and 51 seconds with stalls above 1 s, since takeovers found regions without standbys. The balancer's moves had a part in that. All but one of those evictions were at 38 to 145 ms. My local runs were too short, and had too few slow servers, to show it.
+
+6ba18fd8 raised the threshold to 250 ms, so that only a collapse displaces. **That gives up the local gain.** These rows have the seeds of the first table, but ran at different times, and the lower two on a busier machine.
+
+| Displacement | Longest stall, ms | Seconds above 1 s | Seconds that stalled nearly all servers |
+| --- | --- | --- | --- |
+| None, and the old rule | 1,257; 1,501; 1,301 | 1; 4; 6 | 3; 0; 3 |
+| From 50 ms | 664; 604; 737 | 0; 0; 0 | 0; 0; 4 |
+| From 150 ms | 2,760; 1,181; 1,300 | 10; 2; 3 | 14; 8; 3 |
+| **From 250 ms** | 1,452; 4,129; 1,501 | 3; 10; 3 | 5; 5; 2 |
+
+It stays for the case of 0.6.0 on those 60 servers, where one machine collapsed, was never evicted, and 43,416 requests timed out. Next to try is the lower threshold with a bounded rate, such as one displacement in 30 s, or a ranking by each server's latency at its eviction.
 
 ## Healthy servers
 
@@ -88,5 +103,5 @@ On 60 real servers, 0e9eb7a0 still had stalls of 1.1 and 1.6 s on a machine that
 
 - **A slow leader blinds the comparison.** The two leaders lost about 33 and 53% of their time, so the peers answered in 14 and 40 ms instead of 4. That machine passed its checks, and had just got its regions back both times. A leader keeps its role however slow it is, and no measure that is independent of it was built.
 - **The takeover after an eviction** took 319 and 745 ms there, against about 20 ms after a crash.
-- **The limit.** With more slow servers than a tenth, a displaced one holds standbys again, and so inherits regions. With six servers or fewer, a third slow one displaces none, because the healthy ones are no majority.
-- **Each eviction costs a takeover,** and displacement doubled their number in the runs with three slow servers.
+- **The limit.** With more slow servers than a tenth, some stay and stall, or displace each other. A displaced one holds standbys again, and so inherits regions. With six servers or fewer, a third slow one displaces none, because the healthy ones are no majority.
+- **Each eviction costs a takeover,** and displacement from 50 ms doubled their number in the runs with three slow servers.
