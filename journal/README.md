@@ -18,7 +18,7 @@ Each `bug-ID-NAME.md` records one bug: who found it, its symptom, cause, fix, te
 | K | Known from the journal or the history before it had a reproduction |
 | T | A test that was weakened, or that missed a bug |
 
-The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or refusal that must stay and that the manual states, `not reproduced` with what was tried, or `cannot happen`. The README lists the [open and suspected bugs](../README.md#known-issues). [Checks that were weakened or missing](restored-checks.md) has most of class T.
+The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or refusal that must stay and that the manual states, `unfixable` with its proof, `not reproduced` with what was tried, or `cannot happen`. The README lists the [open and suspected bugs](../README.md#known-issues). [Checks that were weakened or missing](restored-checks.md) has most of class T.
 
 ## Engine
 
@@ -89,6 +89,9 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Why a crash slowed the survivors' regions](crash-herd.md)
 - [A failure at peak load](failover-at-peak-load.md)
 - [Slow machines](slow-machines.md)
+- [Slowness by waiting time](slowness-by-waiting-time.md)
+- [The silence timeout on hosts that withhold time](silence-timeout.md)
+- [A rack's failure beside evictions](overlapping-failures.md)
 - [One health state and one decision](server-health.md)
 - [One client's scans and the others](fair-clients.md)
 - [Opening regions without a command](opening-regions.md)
@@ -96,6 +99,8 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Admission of replays](replay-admission.md)
 - [A cold cache after a failover](cold-failover.md)
 - [When the balancer acts](balancer.md)
+- [Full and hot servers hand regions to their holders](moves-without-copies.md)
+- [What reads wait for in a return or a clean stop](stalls-of-moves.md)
 - [Regions return to a preferred owner](preferred-owners.md)
 - [Retrying administrative requests](admin-retries.md)
 - [Rolling upgrades](rolling-upgrade.md)
@@ -126,6 +131,8 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [The client declares its own types](client-api.md)
 - [How the client hands out rows](client-row-decoding.md)
 - [The client's share of a scan](client-scans.md)
+- [Long scans in the Go client](long-scans.md)
+- [The other slowdowns of 0.6.0](short-reads-and-exports.md)
 - [Compact scan pages](compact-pages.md)
 - [A cold start of 4,000 TLS clients](cold-start.md)
 - [Client calls that the workloads do not stress](client-paths.md)
@@ -211,6 +218,8 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Four terabytes](four-terabytes.md)
 - [Four terabytes on sixty servers](four-terabytes-on-sixty.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The tail on sixty servers](tail-on-sixty-servers.md)
+- [The tail at ten times the load](tail-of-the-slice.md)
 - [The national target](national-target.md)
 - [A thousand machines](thousand-servers.md)
 - [A review of the fixes of 0.6.0](review-of-0.6.0-fixes.md)

@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Result.** At the brief's size, a read takes 1.02 times as long as an echo, at the median and at the p99. The rest is the network and the machines' hosts. A write takes 1.6 times its limit. Most long stalls come from machines that slow down by themselves, and [the changes against them](#the-second-run) did not remove those of over a second.
+**Result.** At the brief's size, a read takes 1.02 times as long as an echo, at the median and at the p99. The rest is the network and the machines' hosts. A write takes 1.6 times its limit. Most long stalls come from machines that slow down by themselves, and two rounds of changes against them did not remove those of over a second. [The newest table](#the-third-run) also has the targets for the tail.
 
 ## The question
 
@@ -103,6 +103,35 @@ The leader also evicted 85 slow servers, and fenced 33 silent ones that no fault
 | The worst server's median stall; the worst generator's, ms | 20; 42 | 44; 108 | 234; 627 | 712; 4,357 |
 
 No server stayed saturated this time, and the generators were the limit.
+
+## The third run
+
+[Six trials on one table](tail-on-sixty-servers.md) alternated between 0.6.0 and its successor. The load and the aging are of 0e9eb7a0, and the main job is the 28 s before the first fault of b9903abe's trial. The hosts withheld twice as much as in the second run.
+
+| Phase | Took | The limit | Half; 90%; the last | Servers: computing; sending; disk; withheld; waiting, % | Generators, the same | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load | 1,635 s | 49 s | 1,137; 1,190; 1,592 s | 20; 4 + 16; 1; 9; 50 | 14; 3 + 6; 0; 8; 68 | Probably slower machines: one generator was among the last three in five of the seven long steps |
+| Aging, 90 million writes | 59.5 s | 5 s | 59.0; 59.4; 59.5 s | 18; 9 + 21; 3; 15; 34 | 7; 2 + 7; 0; 11; 73 | No tail |
+| **The main job** | 28 s | 28 s | | 11; 8 + 28; 3; 19; 31 | 13; 8 + 17; 0; 25; 37 | |
+| The same with 0.6.0, eight minutes later | 28 s | | | 10; 8 + 27; 2; 22; 31 | 13; 8 + 17; 0; 24; 38 | |
+| Its reads: median; p99 | 8.7; 287 ms. With 0.6.0, 9.2; 147 | The echoes' 8.4; 279, and 8.9; 141 | A second's stall of a server: 44; 285; 402 ms. With 0.6.0, 35; 100; 123 | | | Slower machines, which lost up to 62%. The higher p99 was not traced. |
+| Its writes | 26; 443 ms. With 0.6.0, 28; 210 | 18 ms | | | | The same |
+| Its scans | 27; 402 ms. With 0.6.0, 24; 278 | 10 ms | | | | The same |
+
+All targets for the tail are missed. Each link says what stands in the way. Figures for 60 servers are of the last pair of trials.
+
+| Where | Measure | 0.6.0 | Now | Target |
+| --- | --- | --- | --- | --- |
+| [60 servers](tail-on-sixty-servers.md#what-stands-in-the-way) | Slow machines: longest stall; seconds above 1 s, of 240 | 16.4 s; 55 | 9.4 s; 63 | None above 1 s |
+| | Two racks | 0.9 and 3.5 s | 6.5 and 5.1 s | Calm plus 700 ms |
+| | Two silent machines | 434 and 508 ms | 510 and 310 ms | Calm plus 200 ms. Not shown, because calm seconds had stalls of 1 to 1.8 s |
+| | Three clean stops; their returns | Up to 73; 82 ms | Up to 93; 211 ms | Calm. Likewise |
+| | The busiest server's regions: median second; most | 1.57; 1.87 times | 1.48; 1.79 | 1.5 |
+| | Relief of a saturated server | Over 40 s | 32 s at 0e9eb7a0; 11 to 12 on one machine | 15 s |
+| [`national-slice.json`](tail-of-the-slice.md#what-stands-in-the-way) | Slow reads of 10 million. 0.6.0's `bench` reuses rows. | 6,740; 14,260; 1,965,144 | 29,464; 52,539; 392,189 | A quarter |
+| | Longest read at the crash | 36 to 148 ms | 47 to 91 | 20 |
+| | With a silent machine | 106 to 227 ms | 144 to 240 | 100 |
+| [The Go client](long-scans.md#what-stands-in-the-way) | A long scan of readings, times that of 0.5.0 | 3.5 to 9.4 | 2.5 to 7.2 | 1.25 |
 
 ## What stands in the way
 
