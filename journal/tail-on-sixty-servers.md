@@ -80,7 +80,7 @@ The trials ran in this order. Each later build has changes that the trial before
 - **No stall above 1 s.** With the spinners, 10 to 13 servers are slow at once, and at most six may be evicted. The others are about 50% busy and lose 17 to 22% of their time, so a higher limit would saturate them when a rack fails. A server that must stay has to be relieved in part, and each move needs a flush on that server.
 - **A rack.** It leaves some regions with only slow holders. They wait for a replay, and then for remote reads. A second standby would remove the replay, for 7% of the CPU time and 320 MiB, but not those reads.
 - **A silent machine.** Its timeout is four times its own recent stalls, which [a shorter one turns into false fences](silence-timeout.md). The successors are slow too.
-- **A slow leader** delays every recovery, and raises the threshold of every eviction. It keeps its role. This is the next thing to build: two of the three coordinators lost 30 to 58% of their time for minutes.
+- **A slow leader** delays every recovery, and raises the threshold of every eviction. It keeps its role. This is the next thing to build: each coordinator at times lost 30 to 58% of its time.
 - **A restart or a return.** Clean stops were within the calm stalls of their trials. A return costs [one commit for each region](stalls-of-moves.md), and its median second had a stall of 65 ms against 24.
 - **The busiest server.** A takeover must use the standbys that exist, so a successor reaches 1.8 times the mean before it sheds. Shedding from 1.35 did not hold 1.5 either.
 - **Relief** begins when the server's reports show a queue, which [on a starved machine takes 9 s or more](moves-without-copies.md).
