@@ -99,6 +99,20 @@ Idle, three alternating runs, each side with its own generator. **Those of 0.6.0
 
 Nearly all added slow reads are calm ones, outside the bursts of servers. The first run of 98e5f19a had them although its host withheld only 1 CPU-second, so withheld time does not explain every bad run. It was not traced.
 
+## With reused rows on both sides
+
+Idle, three alternating runs. The second column is 3e40b143 with 80638d7a reverted, so that only the servers and the client differ. The host withheld 5.7 CPU-seconds in the first run, and at most 2.2 in the others. No request failed, and no reply was wrong.
+
+| | c0b3fd3d | 3e40b143 |
+| --- | --- | --- |
+| Slow reads of 10 million | 28,043; 8,023; 3,256 | 5,571; 3,234; 6,554 |
+| Calm read p99, ms | 2.6; 1.6; 1.4 | 1.7; 1.6; 1.8 |
+| Calm append p99, ms | 12.5; 10.0; 9.3 | 10.8; 10.7; 10.6 |
+| Longest read at the crash, ms | 49; 43; 37 | 35; 34; 47 |
+| Servers' CPU-seconds | 744; 692; 673 | 704; 698; 714 |
+
+The ranges overlap in every row, so this shows neither a gain nor a loss. The added slow reads of the previous table come from the owned rows.
+
 ## What stands in the way
 
 Six crashes after the change of the clients, idle, with 12 readings a meter. The generators of the first, third and fifth reused rows. The host withheld 5 and 7 CPU-seconds in the first two, and under 1 in the others.

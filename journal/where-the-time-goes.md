@@ -129,6 +129,7 @@ All targets for the tail are missed. Each link says what stands in the way. Figu
 | | The busiest server's regions: median second; most | 1.57; 1.87 times | 1.48; 1.79 | 1.5 |
 | | Relief of a saturated server | Over 40 s | 32 s at 0e9eb7a0; 11 to 12 on one machine | 15 s |
 | [`national-slice.json`](tail-of-the-slice.md#what-stands-in-the-way) | Slow reads of 10 million. 0.6.0's `bench` reuses rows. | 6,740; 14,260; 1,965,144 | 29,464; 52,539; 392,189 | A quarter |
+| | The same, with reused rows on both sides | 3,256; 8,023; 28,043 | 3,234; 5,571; 6,554 | |
 | | Longest read at the crash | 36 to 148 ms | 47 to 91 | 20 |
 | | With a silent machine | 106 to 227 ms | 144 to 240 | 100 |
 | [The Go client](long-scans.md#what-stands-in-the-way) | A long scan of readings, times that of 0.5.0 | 3.5 to 9.4 | 2.5 to 7.2 | 1.25 |
