@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -204,7 +205,20 @@ func (c *Client) ListTables(ctx context.Context) ([]TableInfo, error) {
 }
 
 func (c *Client) listTables(ctx context.Context, request *pb.ListTablesRequest) ([]TableInfo, error) {
-	response, err := callLookup(ctx, c, clientrpc.ListTables, request)
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	var response *pb.ListTablesResponse
+	lateServers := map[*rpc.Client]bool{}
+	err := c.router.callAnyServer(ctx, 2*lookupAttemptTimeout, func(ctx context.Context, connection *rpc.Client) (err error) {
+		if lateServers[connection] { // Each pass over the servers waits once for the coordinators.
+			clear(lateServers)
+		}
+		request.HasWaited = len(lateServers) > 0
+		if response, err = clientrpc.ListTables.Call(ctx, connection, request); clientrpc.IsLateCoordinatorsError(err) {
+			lateServers[connection] = true
+		}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("list tables: %w", err)
 	}

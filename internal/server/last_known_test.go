@@ -154,3 +154,20 @@ func TestSeedWithoutARegionDescribesATable(t *testing.T) {
 		describeWithNewClient()
 	})
 }
+
+// Each new client tries the servers in another order.
+func TestDescriptionWaitsOnceForLateCoordinators(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		for name := range f.Servers {
+			f.DelayLinks(name, coordinatorNames, 40*time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		for range 20 {
+			table := f.OpenClient().Table(tableName)
+			start := time.Now()
+			_, err := table.DescribeLastKnown(t.Context())
+			require.NoError(t, err)
+			require.Less(t, time.Since(start), 100*time.Millisecond, "two waits, in simulated time")
+		}
+	})
+}

@@ -21,10 +21,7 @@ const (
 	lastKnownTimeout = 50 * time.Millisecond
 )
 
-var (
-	errNotFollowing     = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
-	errLateCoordinators = rpc.Errorf(rpc.CodeUnavailable, "the coordinators are late, and the server has no region or no lease")
-)
+var errNotFollowing = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
 
 // ServiceConfig configures a Service.
 type ServiceConfig struct {
@@ -156,16 +153,20 @@ func (s *Service) selectListedSnapshot(ctx context.Context, request *pb.ListTabl
 	if !hasTable(s.config.Replica.GetSnapshot()) {
 		return s.getCurrentSnapshot(ctx)
 	}
+	refusal := errNotFollowing
 	if s.config.IsFollowing() {
-		synchronizationContext, cancel := context.WithTimeout(ctx, lastKnownTimeout)
-		defer cancel()
-		if snapshot, err := s.getCurrentSnapshot(synchronizationContext); err == nil {
-			return snapshot, nil
+		if !request.GetHasWaited() {
+			synchronizationContext, cancel := context.WithTimeout(ctx, lastKnownTimeout)
+			defer cancel()
+			if snapshot, err := s.getCurrentSnapshot(synchronizationContext); err == nil {
+				return snapshot, nil
+			}
 		}
+		refusal = clientrpc.NewLateCoordinatorsError()
 	}
 	switch snapshot, isLeased := s.config.GetLeasedSnapshot(); {
 	case !isLeased && request.GetKnowsServers():
-		return nil, errLateCoordinators
+		return nil, refusal
 	case isLeased && hasTable(snapshot):
 		return snapshot, nil
 	default:

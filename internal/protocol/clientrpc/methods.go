@@ -81,6 +81,22 @@ func IsLogFullError(err error) bool {
 	return found && reply.Code == rpc.CodeOutcomeUnknown && len(reply.Detail) == 1 && rpc.Code(reply.Detail[0]) == rpc.CodeNoSpace
 }
 
+// lateCoordinatorsDetail marks the error of NewLateCoordinatorsError.
+const lateCoordinatorsDetail = "late"
+
+// NewLateCoordinatorsError is the refusal of ListTables by a server that has waited for the coordinators.
+func NewLateCoordinatorsError() *rpc.Error {
+	err := rpc.Errorf(rpc.CodeUnavailable, "the coordinators are late, and the server has no region or no lease")
+	err.Detail = []byte(lateCoordinatorsDetail)
+	return err
+}
+
+// IsLateCoordinatorsError reports whether err is from NewLateCoordinatorsError.
+func IsLateCoordinatorsError(err error) bool {
+	reply, found := errors.AsType[*rpc.Error](err)
+	return found && reply.Code == rpc.CodeUnavailable && string(reply.Detail) == lateCoordinatorsDetail
+}
+
 // CheckClusterID refuses a request that is meant for another cluster, such as an
 // earlier one at the same addresses, whose ids and versions mean nothing here.
 // A requestClusterID of 0 matches every cluster.
