@@ -3,7 +3,8 @@
 // A [Client] caches the location of regions and sends each request straight to
 // the server that owns the row. It follows moves, splits, merges and failovers,
 // so an operation fails only for a permanent cause, when its context ends, when
-// the disks are full ([ErrNoSpace]), or if no seed accepts the first connection.
+// the disks are full ([ErrNoSpace]), when overload leaves it too little time
+// ([ErrOverloaded]), or if no seed accepts the first connection.
 //
 // Invariants:
 //   - A write keeps its request id across retries and applies at most once. Its

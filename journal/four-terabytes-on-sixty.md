@@ -1,6 +1,6 @@
 # Four terabytes on sixty servers
 
-**Result.** Sixty servers held all 40 billion rows and the full load for 1,400 s, through eight faults and a restart of every node. No reply was wrong, and 2 of 476 million requests timed out. Reads were about as slow as echoes. **The latency targets are missed or not shown, and the rolling restart did not start by its documented procedure.** The hosts withheld 14% of the median machine's time and half of the worst ones', so the figures describe a cluster in which some machines are always failing.
+**Result.** Sixty servers held all 40 billion rows, which stand for the brief's 4 TB but take only 309 GiB a copy, and the full load for 1,400 s, through eight faults and a restart of every node. No reply was wrong, and 2 of 476 million requests timed out. Reads were about as slow as echoes. **The latency targets are missed or not shown, and the rolling restart did not start by its documented procedure.** The hosts withheld 14% of the median machine's time and half of the worst ones', so the figures describe a cluster in which some machines are always failing.
 
 ## The question
 

@@ -128,7 +128,7 @@ A disk is full when only its reserve is free: 1/32 of the disk (at least 2 GiB, 
 
 The excess waits in the Go client. Single rows pass bulk work, clients take turns, and a scan or batch that has begun precedes new ones. A burst that fits its deadlines fails nothing. Once calls keep waiting for half their timeout, or until its last 5 s, those that have waited 0.5 s get `ErrOverloaded`, so that the others finish.
 
-A server is evicted if it is four times slower than its peers, with responses over 16 ms for 1 s or syncs over 20 ms for 2 s, unless its load explains that. It moves its regions to their standbys, and is fenced if that stalls or takes 5 s. They return after 20 s of normal speed under a test load. Each relapse within ten minutes lengthens that up to fourfold, to at most 90 minutes. At most two machines, or a tenth, are evicted, and three must remain. Keep all servers equally near the coordinators: a distant one counts as slow.
+A server is evicted if it is four times slower than its peers, with responses over 16 ms for 1 s or syncs over 20 ms for 2 s, unless its load explains that. It is [fenced](slow-machines.md#the-fence-again), and its regions' standbys take over. They return after 20 s of normal speed under a test load. Each relapse within ten minutes lengthens that up to fourfold, to at most 90 minutes. At most two machines, or a tenth, are evicted, and three must remain. Keep all servers equally near the coordinators: a distant one counts as slow.
 
 | Situation | The cluster |
 | --- | --- |

@@ -23,7 +23,7 @@ Rows with a link were measured earlier, and not again.
 | Repair of 4 TB | Two hours | [92 minutes](repair-rate.md#two-hours), derived from 61 MiB/s a peer | Met |
 | Read p99 beside a billing scan | Twice the calm one | [1.2 to 1.5 ms against 0.8 to 1.0](sql-speed.md#beside-the-main-job) | Met |
 | Beside a bulk import; a repair | The same | Up to 3.6; 1.9 ms in single seconds, against 0.5 to 0.9 | **Missed** |
-| On 60 machines: a crash; a silent machine; a rack | The calm longest read plus 100; 200; 700 ms | [Stalls of 111 to 118; 114 to 173; 354 ms](where-the-time-goes.md#the-hard-cases), against 101 without a fault | Met for stalls; the longest reads are the hosts' |
+| On 60 machines: a crash; a silent machine; a rack | The calm longest read plus 100; 200; 700 ms | [Stalls of 111 to 118; 114 to 173; 354 ms](where-the-time-goes.md#the-hard-cases), against 101 without a fault. In [the second run](where-the-time-goes.md#the-second-run): 144; 95 to 689; 808 and 2,604 ms, against 136 | Met in the first run; **missed** in the second, but for the crash |
 | There, a return or a restart | Plus nothing | [Up to 3,640 ms](where-the-time-goes.md#the-hard-cases), beside evictions | **Missed** |
 | There, a successor's regions | 1.5 times its share | [2.2 times](four-terabytes-on-sixty.md#what-it-showed), with six servers evicted | **Missed** |
 
