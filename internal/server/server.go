@@ -1,10 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -200,25 +197,6 @@ func (s *Server) followCatalog(ctx context.Context) {
 		s.changed.NotifyAll()
 		limiter.SetLimit(2 * rate.Every(s.directory.ScaleInterval(noderpc.DeltaSpacing, noderpc.DeltaSpacing)))
 	}
-}
-
-// CheckHealth returns nil when the server holds a lease and can write.
-func (s *Server) CheckHealth() error {
-	current := s.current.Load()
-	unmountedPath := cmp.Or(s.GetCatalog().GetServer(s.serverID), current.record).FindUnmountedDirectory()
-	switch health := current.log.GetHealth(); {
-	case current.lease.HasLapsed():
-		return errLeaseLapsed
-	case unmountedPath != "":
-		return fmt.Errorf("%s is no longer on a mount like its last one: mount its disk or, if that was replaced, declare this server gone", unmountedPath)
-	case !s.clusterTime.HasTime():
-		return errors.New("no coordinator has sent cluster time yet")
-	case !health.IsWritable:
-		return errors.New("the log has no segment on three machines")
-	case s.getImpairment(current) != "":
-		return errors.New(s.getImpairment(current))
-	}
-	return nil
 }
 
 // GetMinProcessorCount returns the least GOMAXPROCS that the server needs now.

@@ -33,8 +33,12 @@ func (p *nodeProcess) addCertificateChecks(config *console.Config) {
 	if p.credentials == nil {
 		return
 	}
-	checkNode, registry := config.CheckHealth, prometheus.NewRegistry()
-	config.CheckHealth = func() error { return errors.Join(p.credentials.CheckExpiry(), checkNode()) }
+	for _, check := range []*func() error{&config.CheckHealth, &config.CheckReads} {
+		if checkNode := *check; checkNode != nil {
+			*check = func() error { return errors.Join(p.credentials.CheckExpiry(), checkNode()) }
+		}
+	}
+	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metrics.Prefix + "certificate_expiry_timestamp_seconds", Help: "When the node's certificate, or an authority above it, expires.",
 	}, func() float64 { return float64(p.credentials.GetExpiry().Unix()) }))

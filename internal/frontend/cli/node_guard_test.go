@@ -43,7 +43,7 @@ func TestExpiredCertificateFailsTheHealthCheck(t *testing.T) {
 		require.NoError(t, err)
 		credentials, err := security.Load(filepath.Join(directory, "node"))
 		require.NoError(t, err)
-		config := console.Config{CheckHealth: func() error { return nil }, Metrics: prometheus.NewRegistry()}
+		config := console.Config{CheckHealth: func() error { return nil }, CheckReads: func() error { return nil }, Metrics: prometheus.NewRegistry()}
 		(&nodeProcess{credentials: credentials}).addCertificateChecks(&config)
 		require.NoError(t, config.CheckHealth())
 
@@ -51,5 +51,6 @@ func TestExpiredCertificateFailsTheHealthCheck(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(time.Until(time.Unix(int64(families[0].Metric[0].Gauge.GetValue())+1, 0)))
 		require.ErrorContains(t, config.CheckHealth(), "expired")
+		require.ErrorContains(t, config.CheckReads(), "expired")
 	})
 }

@@ -103,7 +103,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	loadCtx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The handover needs processors too.
 	defer cancel()
 	go processors.FollowLoad(loadCtx, node.GetMinProcessorCount)
-	httpServer.openConsole(console.Config{Cluster: node, CheckHealth: node.CheckHealth, ProbePeers: node.ProbePeers, Metrics: node.GetMetrics()})
+	httpServer.openConsole(console.Config{Cluster: node, CheckHealth: node.CheckHealth, CheckReads: node.CheckReads, ProbePeers: node.ProbePeers, Metrics: node.GetMetrics()})
 	select {
 	case <-ctx.Done():
 	case <-node.WatchStopped():

@@ -46,7 +46,9 @@ type Config struct {
 	// Cluster is nil on a gateway, which serves no pages.
 	Cluster     Cluster
 	CheckHealth func() error
-	Metrics     prometheus.Gatherer
+	// CheckReads, unless nil, replaces CheckHealth for /healthz?reads.
+	CheckReads func() error
+	Metrics    prometheus.Gatherer
 	// ProbePeers is nil unless the node is a server that has joined the cluster.
 	ProbePeers func(context.Context) (reachableCount, peerCount int)
 }
@@ -82,8 +84,12 @@ func New(config Config) *Console {
 	return c
 }
 
-func (c *Console) serveHealth(response http.ResponseWriter, _ *http.Request) {
-	if err := c.config.CheckHealth(); err != nil {
+func (c *Console) serveHealth(response http.ResponseWriter, request *http.Request) {
+	checkHealth := c.config.CheckHealth
+	if request.URL.Query().Has("reads") && c.config.CheckReads != nil {
+		checkHealth = c.config.CheckReads
+	}
+	if err := checkHealth(); err != nil {
 		http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

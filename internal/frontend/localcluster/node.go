@@ -53,12 +53,12 @@ func (c *Cluster) ReplaceNode(ctx context.Context, name string) error {
 	return c.StartNode(ctx, name)
 }
 
-// StartNode starts a stopped node and waits until it is healthy.
+// StartNode starts a stopped node and waits until it serves. Full disks of the cluster do not fail it.
 func (c *Cluster) StartNode(ctx context.Context, name string) error {
 	if err := c.SpawnNode(ctx, name); err != nil {
 		return err
 	}
-	return c.WaitUntilHealthy(ctx, name)
+	return c.waitForHealthCheck(ctx, "/healthz?reads", []string{name})
 }
 
 // SpawnNode starts the process of each named node, unless it runs already.

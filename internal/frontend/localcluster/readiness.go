@@ -30,6 +30,10 @@ func (c *Cluster) OpenClient() (*client.Client, error) {
 // WaitUntilHealthy polls the /healthz of each node. It fails at once when one
 // of their processes exits.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context, names ...string) error {
+	return c.waitForHealthCheck(ctx, "/healthz", names)
+}
+
+func (c *Cluster) waitForHealthCheck(ctx context.Context, path string, names []string) error {
 	credentials, err := security.Load(c.GetCertificateDirectory())
 	if err != nil {
 		return err
@@ -53,7 +57,7 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context, names ...string) error {
 			if node.Role == RoleGateway {
 				err = probeListener(node.Address)
 			} else if err == nil {
-				err = probeHealth(prober, scheme+"://"+node.HTTPAddress+"/healthz")
+				err = probeHealth(prober, scheme+"://"+node.HTTPAddress+path)
 			}
 			if err != nil {
 				return fmt.Errorf("%s is not healthy (see %s): %w", names[0], c.GetLogPath(names[0]), err)

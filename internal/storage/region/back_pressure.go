@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
@@ -19,6 +20,9 @@ const flushPercent, refusalPercent, memtablePercent = 20, 30, 40
 // MaxManifestBytes is the size of its manifest from which a region refuses writes. That is half of
 // a transaction of the metastore, which the flushes and the takeovers that may follow must fit.
 const MaxManifestBytes = 8 << 20
+
+// stalledFlushDuration without a completed flush distinguishes an outage from back pressure.
+const stalledFlushDuration = 5 * time.Second
 
 // writeLoad is a region's part in filling the memtables and the disk. It refuses the region's writes
 // when they are nearly full.
@@ -104,9 +108,35 @@ func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation) error {
 		return err
 	}
 	if set.active.chargedBytes >= memtable.MaxBytes || l.shouldRefuseWrite() {
+		l.engine.recordMemoryRefusal()
 		return fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", l.regionID, ErrOverloaded)
 	}
 	return nil
+}
+
+// A memoryRefusal is the first write that the memtables refused while the engine had completed flushCount flushes.
+type memoryRefusal struct {
+	time       time.Time
+	flushCount uint64
+}
+
+func (e *Engine) recordMemoryRefusal() {
+	if first, flushCount := e.memoryRefusal.Load(), e.counters.flushCount.Load(); first == nil || first.flushCount != flushCount {
+		e.memoryRefusal.Store(&memoryRefusal{time.Now(), flushCount})
+	}
+}
+
+// CheckWrites returns the cause for which admitWrite refuses the writes of all regions, unless that is
+// the back pressure of flushes that complete.
+func (e *Engine) CheckWrites() error {
+	if err := e.logSpaceError.Load(); err != nil {
+		return *err
+	}
+	if first := e.memoryRefusal.Load(); first != nil && first.flushCount == e.counters.flushCount.Load() && time.Since(first.time) > stalledFlushDuration &&
+		e.memory.sumWriteBytes() > e.memory.getMemtableBytes(refusalPercent) {
+		return fmt.Errorf("the memtables are full, and no flush has completed for %v; a flush needs a majority of the coordinators, and three disks", time.Since(first.time).Truncate(time.Second))
+	}
+	return e.checkSpace()
 }
 
 func addsCell(operation row.Operation) bool {

@@ -102,6 +102,7 @@ type Engine struct {
 	impairment         atomic.Pointer[string]
 	spaceError         atomic.Pointer[error]
 	logSpaceError      atomic.Pointer[error]
+	memoryRefusal      atomic.Pointer[memoryRefusal]
 	counters           engineCounters
 
 	mutex sync.Mutex
