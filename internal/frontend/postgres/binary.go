@@ -40,7 +40,7 @@ func appendField(c *value.Context, buffer []byte, t *value.Type, v value.Value, 
 	if format == pgproto3.BinaryFormat {
 		buffer = appendBinary(c, buffer, t, v)
 	} else {
-		buffer = t.Append(c, buffer, v)
+		buffer = c.Encoding.EncodeSuffix(t.Append(c, buffer, v), start)
 	}
 	checkRowBytes(c, buffer)
 	binary.BigEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
@@ -53,8 +53,10 @@ func isBytes(t *value.Type) bool {
 
 func appendBinary(c *value.Context, buffer []byte, t *value.Type, v value.Value) []byte {
 	switch {
-	case isBytes(t):
+	case t == value.Bytea:
 		return append(buffer, v.GetText()...)
+	case isBytes(t):
+		return c.Encoding.EncodeSuffix(append(buffer, v.GetText()...), len(buffer))
 	case t == value.Numeric:
 		return appendNumeric(buffer, t.Format(c, v))
 	case t == value.IntervalType:
@@ -138,7 +140,7 @@ func (r *binaryReader) readValue(c *value.Context) value.Value {
 	case t == value.Bytea:
 		return value.NewText(string(r.readBytes(int64(len(r.rest)))))
 	case isBytes(t):
-		return t.Parse(c, string(r.readBytes(int64(len(r.rest)))))
+		return t.Parse(c, c.Encoding.DecodeText(string(r.readBytes(int64(len(r.rest))))))
 	case t == value.Numeric:
 		return t.Parse(c, r.readNumeric())
 	case t == value.Float8:

@@ -1,11 +1,8 @@
 package postgres
 
 import (
-	"cmp"
 	"fmt"
-	"strings"
 
-	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/multigres/multigres/go/common/parser/ast"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
@@ -23,8 +20,7 @@ func splitCommand(tree ast.Node) (command, query ast.Node) {
 		if tree.Relation == nil {
 			return tree, tree.Query
 		}
-		value.RefuseIf(tree.Attlist != nil, "COPY with a list of columns instead of a query")
-		return tree, &ast.SelectStmt{FromClause: ast.NewNodeList(tree.Relation), TargetList: ast.NewNodeList(&ast.ResTarget{Val: ast.NewColumnRef(&ast.A_Star{})})}
+		return tree, &ast.SelectStmt{FromClause: ast.NewNodeList(tree.Relation), TargetList: listCopyTargets(tree.Attlist)}
 	case *ast.FetchStmt, *ast.ClosePortalStmt, *ast.DeallocateStmt, *ast.DiscardStmt, *ast.UnlistenStmt:
 		return tree, nil
 	}
@@ -102,62 +98,4 @@ func (c *connection) closeNamedStatements() {
 			c.closeStatement(name)
 		}
 	}
-}
-
-type copyFormat struct {
-	isCSV               bool
-	delimiter, nullText string
-}
-
-var copyEscaper = strings.NewReplacer(`\`, `\\`, "\b", `\b`, "\f", `\f`, "\n", `\n`, "\r", `\r`, "\t", `\t`, "\v", `\v`)
-
-func (c *connection) executeCopy(p *portal, tree *ast.CopyStmt) (rowCount int64) {
-	options := map[string]string{}
-	for _, item := range tree.Options.Items {
-		option, text := item.(*ast.DefElem), "true"
-		if argument, isText := option.Arg.(*ast.String); isText {
-			text = argument.SVal
-		} else if option.Arg != nil {
-			text = ""
-		}
-		isSupported := map[string]bool{
-			"format": text == "csv" || text == "text", "header": text == "true" || text == "false", "delimiter": len(text) == 1 && strings.Contains(",;|\t", text),
-		}[option.Defname]
-		value.RefuseIf(!isSupported || options[option.Defname] != "", fmt.Sprintf("COPY with this value of the option %.64s", option.Defname))
-		options[option.Defname] = text
-	}
-	columns := p.statement.Columns
-	value.RefuseIf(len(columns) == 0, "COPY without a column")
-	p.copyFormat = &copyFormat{delimiter: cmp.Or(options["delimiter"], "\t"), nullText: `\N`}
-	if options["format"] == "csv" {
-		p.copyFormat = &copyFormat{isCSV: true, delimiter: cmp.Or(options["delimiter"], ",")}
-	}
-	c.sendMessage(&pgproto3.CopyOutResponse{ColumnFormatCodes: make([]uint16, len(columns))})
-	if options["header"] == "true" {
-		var header []byte
-		for index, column := range columns {
-			header = p.copyFormat.appendField(nil, header, value.Text, value.NewText(column.Name), index, len(columns))
-		}
-		c.sendMessage(&pgproto3.CopyData{Data: header})
-	}
-	rowCount = c.advancePortal(p, 0)
-	c.sendMessage(&pgproto3.CopyDone{})
-	return rowCount
-}
-
-// appendField also appends the delimiter, or the end of the line.
-func (f *copyFormat) appendField(c *value.Context, buffer []byte, t *value.Type, v value.Value, index, fieldCount int) []byte {
-	text := f.nullText
-	if !v.IsNull() {
-		text = t.Format(c, v)
-		if !f.isCSV {
-			text = strings.ReplaceAll(copyEscaper.Replace(text), f.delimiter, `\`+f.delimiter)
-		} else if text == "" || strings.ContainsAny(text, f.delimiter+"\"\r\n") || text == `\.` && fieldCount == 1 {
-			text = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
-		}
-	}
-	if buffer = append(buffer, text...); index == fieldCount-1 {
-		return append(buffer, '\n')
-	}
-	return append(buffer, f.delimiter...)
 }

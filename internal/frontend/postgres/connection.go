@@ -38,11 +38,11 @@ const (
 
 // reportedSettings are sent at the start. The first variableSettingCount are sent again when they change.
 var reportedSettings = [...]string{
-	"application_name", "TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "server_encoding",
+	"application_name", "client_encoding", "TimeZone", "DateStyle", "IntervalStyle", "server_encoding",
 	"server_version", "integer_datetimes", "standard_conforming_strings", "is_superuser",
 }
 
-const variableSettingCount = 2
+const variableSettingCount = 3
 
 // A connection is served by one goroutine. Its methods report an error by a panic with a *value.Error, as the engine does.
 type connection struct {
@@ -248,9 +248,11 @@ func (c *connection) receiveMessage(kind byte, source *io.LimitedReader) {
 	raiseError(protocolViolation, err)
 	switch kind {
 	case 'Q':
-		c.runSimpleQuery(decodeMessage[pgproto3.Query](body).String)
+		c.runSimpleQuery(c.session.GetEncoding().DecodeText(decodeMessage[pgproto3.Query](body).String))
 	case 'P':
-		c.parseStatement(decodeMessage[pgproto3.Parse](body))
+		message := decodeMessage[pgproto3.Parse](body)
+		message.Query = c.session.GetEncoding().DecodeText(message.Query)
+		c.parseStatement(message)
 	case 'B':
 		c.bindPortal(decodeMessage[pgproto3.Bind](body))
 	case 'D':
@@ -285,7 +287,7 @@ func (c *connection) sendError(severity string, err error) {
 	if failure.Code == value.InternalError { // Only the caller gets the message, which may quote a value.
 		c.server.config.Logger.Error("SQL statement failed with an internal error", "stack", failure.Cause)
 	}
-	text := strings.ReplaceAll(strings.ToValidUTF8(failure.Message, "?"), "\x00", "?")
+	text := c.session.GetEncoding().EncodeMessage(strings.ReplaceAll(strings.ToValidUTF8(failure.Message, "?"), "\x00", "?"))
 	c.sendMessage(&pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: failure.Code, Message: text, Routine: failure.Routine})
 }
 

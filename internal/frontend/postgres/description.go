@@ -83,7 +83,7 @@ func (c *connection) sendColumns(columns []sql.Column, formats formatCodes) {
 	fields := make([]pgproto3.FieldDescription, len(columns))
 	for index, column := range columns {
 		fields[index] = pgproto3.FieldDescription{
-			Name: []byte(column.Name), DataTypeOID: column.Type.OID, DataTypeSize: column.Type.Size, TypeModifier: -1, Format: formats.getCode(index),
+			Name: c.session.GetEncoding().EncodeSuffix([]byte(column.Name), 0), DataTypeOID: column.Type.OID, DataTypeSize: column.Type.Size, TypeModifier: -1, Format: formats.getCode(index),
 		}
 	}
 	c.sendMessage(&pgproto3.RowDescription{Fields: fields})

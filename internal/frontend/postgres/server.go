@@ -39,6 +39,7 @@ const (
 	invalidStatementName        = "26000"
 	invalidAuthorization        = "28000"
 	invalidCursorName           = "34000"
+	duplicateColumn             = "42701"
 	duplicateCursor             = "42P03"
 	duplicateStatement          = "42P05"
 	tooManyConnections          = "53300"

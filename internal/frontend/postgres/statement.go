@@ -226,7 +226,7 @@ func (c *connection) bindPortal(message *pgproto3.Bind) {
 		if t := statement.ParameterTypes[index]; field != nil && formats.getCode(index) == pgproto3.BinaryFormat {
 			p.parameters[index] = decodeBinary(&conversion, t, field)
 		} else if field != nil {
-			p.parameters[index] = t.Parse(&conversion, string(field))
+			p.parameters[index] = t.Parse(&conversion, conversion.Encoding.DecodeText(string(field)))
 		}
 		conversion.Memory.ReserveBytes(p.parameters[index].CountIndirectBytes())
 	}
@@ -277,7 +277,7 @@ func (c *connection) advancePortal(p *portal, maxRowCount int64) (rowCount int64
 		ctx, cancel := context.WithCancelCause(c.ctx)
 		p.conversion, p.settings, p.cancel = c.session.NewChargedContext(ctx), p.statement.FormatSettings(), cancel
 	} else if c.session.CheckTransaction(nil); c.hasOtherSettings(p) {
-		panic(value.Unsupportedf("continuing a portal or cursor after a change of the time zone, or of the settings that it reads,"))
+		panic(value.Unsupportedf("continuing a portal or cursor after a change of the time zone, of the encoding, or of the settings that it reads,"))
 	}
 	c.beginActivity(p.statement.text, p.cancel)
 	previousRowCount, isSuspended := p.rowCount, false
@@ -299,7 +299,7 @@ func (c *connection) advancePortal(p *portal, maxRowCount int64) (rowCount int64
 
 // hasOtherSettings reports whether a setting that the result of p may depend on has changed since its execution began.
 func (c *connection) hasOtherSettings(p *portal) bool {
-	return c.session.NewContext(c.ctx).Location != p.conversion.Location || p.statement.FormatSettings() != p.settings
+	return c.session.NewContext(c.ctx).Location != p.conversion.Location || c.session.GetEncoding() != p.conversion.Encoding || p.statement.FormatSettings() != p.settings
 }
 
 func (c *connection) runPortal(p *portal, suspend func(struct{}) bool) {

@@ -267,6 +267,7 @@ func (m *matcher) matchTransactionModes(modes *ast.NodeList) {
 func (m *matcher) matchCopy(tree *ast.CopyStmt) {
 	if m.matchSyntax("copy"); tree.Relation != nil {
 		m.matchFromItem(tree.Relation)
+		m.matchNames(tree.Attlist)
 	} else {
 		m.matchQuery(tree.Query)
 	}

@@ -105,11 +105,19 @@ func (s *Session) SetDefault(name, text string) (err error) {
 // GetSetting returns what SHOW prints.
 func (s *Session) GetSetting(name string) (_ string, exists bool) { return s.current.getValue(name) }
 
+// GetEncoding returns the current client_encoding. A nil session has UTF-8.
+func (s *Session) GetEncoding() *value.Encoding {
+	if s == nil {
+		return nil
+	}
+	return s.current.encoding
+}
+
 // NewContext returns the context for converting parameters and results, with the session's current time zone.
 func (s *Session) NewContext(ctx context.Context) value.Context {
 	now := time.Now().UnixMicro()
 	s.transactionStart = cmp.Or(s.transactionStart, now)
-	return value.Context{Context: ctx, Location: s.current.location, Now: s.transactionStart, StatementStart: now, Session: s, Extension: s.options.Extension}
+	return value.Context{Context: ctx, Location: s.current.location, Encoding: s.current.encoding, Now: s.transactionStart, StatementStart: now, Session: s, Extension: s.options.Extension}
 }
 
 // StartTimeout calls cancel after statement_timeout, unless stop is called first.

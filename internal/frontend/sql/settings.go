@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
 
@@ -26,7 +27,7 @@ var knownSettings = func() map[string]setting {
 	for _, s := range []setting{
 		{"TimeZone", "UTC", ".*", true},
 		{"statement_timeout", "0", `(?-i:0|[1-9]\d{0,8}(ms)?|[1-9]\d{0,5}s|[1-9]\d{0,3}min|[1-9]\d?h)`, true},
-		{"application_name", "", "[ -~]{0,63}", true},
+		{"application_name", "", "(?s:.*)", true},
 		{"extra_float_digits", "1", "[123]", true},
 		{"client_min_messages", "notice", "debug[1-5]|log|notice|warning|error", true},
 		{"search_path", `"$user", public`, `(?-i:("?\$user"?, ?)?"?public"?)`, true},
@@ -36,7 +37,7 @@ var knownSettings = func() map[string]setting {
 		{"DateStyle", "ISO, MDY", "iso(, ?mdy)?", false},
 		{"IntervalStyle", "postgres", "postgres", false},
 		{"bytea_output", "hex", "hex", false},
-		{"client_encoding", "UTF8", "'?(utf-?8|unicode)'?", false},
+		{"client_encoding", "UTF8", ".*", true},
 		{"standard_conforming_strings", "on", "on|true", false},
 		{"transaction_isolation", "read committed", "read (un)?committed", false},
 		{"default_transaction_isolation", "read committed", "read (un)?committed", false},
@@ -62,6 +63,7 @@ type settings struct {
 	// values has what SET assigned, by lower-case name.
 	values   map[string]string
 	location *time.Location
+	encoding *value.Encoding
 	timeout  time.Duration
 }
 
@@ -88,6 +90,10 @@ func (s settings) assignValue(name, text string) settings {
 	switch known.name {
 	case "TimeZone":
 		s.location, text = parseSessionZone(text)
+	case "client_encoding":
+		s.encoding, text = parseEncoding(text)
+	case "application_name":
+		text = cleanApplicationName(text)
 	case "statement_timeout":
 		if text[len(text)-1] <= '9' {
 			text += "ms"
@@ -105,6 +111,31 @@ func (s settings) assignValue(name, text string) settings {
 	return s
 }
 
+// parseEncoding also returns the name for SHOW. asyncpg quotes the name.
+func parseEncoding(text string) (*value.Encoding, string) {
+	name := strings.ToUpper(strings.NewReplacer("'", "", "-", "", "_", "").Replace(text))
+	if name == "UTF8" || name == "UNICODE" {
+		return nil, "UTF8"
+	}
+	refuseIf(value.Encodings[name] == nil, fmt.Sprintf("client_encoding %.100q, instead of UTF8,", text))
+	return value.Encodings[name], name
+}
+
+// cleanApplicationName truncates text like a name, and replaces each byte outside printable ASCII, as PostgreSQL 15 does.
+func cleanApplicationName(text string) string {
+	length := min(len(text), maxNameBytes)
+	for length > 0 && length < len(text) && !utf8.RuneStart(text[length]) {
+		length--
+	}
+	name := []byte(text[:length])
+	for index, code := range name {
+		if code < ' ' || code > '~' {
+			name[index] = '?'
+		}
+	}
+	return string(name)
+}
+
 func formatTimeout(timeout time.Duration) string {
 	for index, unit := range []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second, time.Millisecond} {
 		if timeout > 0 && timeout%unit == 0 {
@@ -120,8 +151,8 @@ func parseSessionZone(text string) (*time.Location, string) {
 		text = strings.Replace(fmt.Sprintf("<%+03d>%+03d", hours, -hours), ">+00", ">-00", 1)
 	}
 	refuseIf(text == "Z" || text == "z", `time zone "Z"`)
-	location := value.FindLocation(text)
-	if !strings.Contains(text, "/") {
+	location := value.FindSessionLocation(text)
+	if location.String() != text {
 		text = strings.ToUpper(text)
 	}
 	return location, text

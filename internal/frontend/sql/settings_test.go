@@ -2,11 +2,13 @@ package sql
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
 	"github.com/kobalt-grid/regiondb/internal/testing/postgrestest"
 )
 
@@ -26,6 +28,28 @@ func TestOffsetZonesEqualPostgresAndCanBeSetAsReported(t *testing.T) {
 			assert.Equal(t, expected, runQuery(t.Context(), session, query), command)
 			reported, _ := session.GetSetting("TimeZone")
 			assert.Equal(t, expected, runQuery(t.Context(), session, "RESET ALL; SET TimeZone = '"+reported+"'; "+query), command)
+		}
+	}
+}
+
+func TestZonesWithoutASlashEqualPostgres(t *testing.T) {
+	t.Parallel()
+	connection, session := postgrestest.Start(t), newMemorySession(SessionOptions{}, nil)
+	const accepted = "Poland Singapore Israel Japan Turkey GB GB-Eire NZ PRC UCT Universal Zulu W-SU EST5EDT GMT0 "
+	for name := range strings.FieldsSeq(accepted + "CET EET MET WET EST MST HST CEST PST Local Europe poland Nowhere") {
+		for _, text := range []string{"SELECT timestamptz '2026-07-01 00:00Z' AT TIME ZONE '%s'", "SET TIME ZONE '%s'; SELECT current_setting('TimeZone'), timestamptz '2026-07-01 00:00Z'"} {
+			query := fmt.Sprintf(text, name)
+			if actual := runQuery(t.Context(), session, query); actual.errorCode == value.FeatureNotSupported {
+				assert.False(t, strings.Contains(" "+accepted, " "+name+" ") || name == "CET" && strings.HasPrefix(query, "SET"), query)
+			} else {
+				setting, selection, isSet := strings.Cut(query, "; ")
+				if expected := queryPostgres(t, connection, setting); isSet {
+					assert.Empty(t, expected.errorCode, query)
+					assert.Equal(t, queryPostgres(t, connection, selection), actual, query)
+				} else {
+					assert.Equal(t, expected, actual, query)
+				}
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Time;
 import java.sql.Timestamp;
 import java.time.Instant;
 
@@ -46,7 +47,7 @@ public final class JdbcClient {
   }
 
   /** Takes no arguments. */
-  public static void main(String[] arguments) throws SQLException {
+  public static void main(String[] arguments) throws ReflectiveOperationException, SQLException {
     String url = "jdbc:postgresql://" + System.getenv("PGHOST") + ":" + System.getenv("PGPORT");
     try (Connection connection =
         DriverManager.getConnection(
@@ -71,6 +72,15 @@ public final class JdbcClient {
         }
         printRows("readings", statement.executeQuery());
       }
+      statement =
+          connection.prepareStatement(
+              "SELECT count(*), min(time - ?::interval) FROM readings WHERE time::time >= ?");
+      // The driver is on the class path only at run time.
+      Class<?> intervalClass = Class.forName("org.postgresql.util.PGInterval");
+      statement.setObject(
+          1, intervalClass.getConstructor(String.class).newInstance("1 mon -2 days 03:04:05.5"));
+      statement.setTime(2, Time.valueOf("08:30:00"));
+      printRows("time and interval", statement.executeQuery());
       connection.commit();
       ResultSet sites =
           connection.createStatement().executeQuery("SELECT * FROM \"Meter-Sites\" ORDER BY 1");

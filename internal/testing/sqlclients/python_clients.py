@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import decimal
+import io
 import sys
 import warnings
 
@@ -41,6 +42,12 @@ with engine.connect() as connection:
     print(connection.execute(query.execution_options(stream_results=True)).all())
     print(pandas.read_sql_table("Meter-Sites", connection).dtypes)
 
+if driver == "psycopg2":
+    for options in ({}, {"sep": ";", "null": "", "columns": ("kwh", "meter_id", "quality")}):
+        copied = io.StringIO()
+        engine.raw_connection().cursor().copy_to(copied, "readings", **options)
+        print(sorted(copied.getvalue().splitlines()))
+
 if driver == "psycopg":
     import asyncpg
     import psycopg
@@ -67,6 +74,11 @@ if driver == "psycopg":
         text = "SELECT * FROM readings WHERE meter_id = ANY($1) AND (time = ANY($2) OR kwh = ANY($3)) ORDER BY 1, 2"
         print(await connection.fetch(text, [1, 3, None], [start], [decimal.Decimal("0.25")]))
         print(await connection.fetch('SELECT array_agg(latitude ORDER BY latitude), ARRAY[1, NULL] FROM "Meter-Sites"'))
+        copied = io.BytesIO()
+        text = "SELECT *, $3::text FROM readings WHERE meter_id = ANY($1) AND time >= $2 ORDER BY 1, 2"
+        await connection.copy_from_query(text, [1, 3], start, "it's a \\", output=copied, format="csv", header=True, null="NA")
+        await connection.copy_from_table("Meter-Sites", columns=["Name"], schema_name="public", output=io.BytesIO())
+        print(copied.getvalue())
         await connection.close()
 
     asyncio.run(print_array_results())

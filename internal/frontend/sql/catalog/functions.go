@@ -49,6 +49,7 @@ func defineSessionFunctions() {
 func defineObjectFunctions() {
 	defineConstant("pg_get_userbyid", value.Name, ownerName, oidType)
 	defineConstant("pg_table_is_visible pg_type_is_visible pg_collation_is_visible pg_function_is_visible", value.Boolean, true, oidType)
+	defineConstant("pg_is_other_temp_schema", value.Boolean, false, oidType)
 	defineConstant("pg_relation_is_publishable", value.Boolean, false, classType)
 	// There are no defaults, sequences, statistics or comments, and the catalog knows no sizes.
 	defineConstant("pg_get_expr", value.Text, nil, value.Text, oidType)

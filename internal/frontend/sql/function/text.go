@@ -48,6 +48,15 @@ func joinTexts(values []value.Value, separator string) string {
 	return strings.Join(texts, separator)
 }
 
+func quoteLiteral(text string) string {
+	prefix, backslashCount := "'", strings.Count(text, `\`)
+	if backslashCount > 0 {
+		prefix = "E'"
+	}
+	checkTextBytes(int64(len(text) + backslashCount + strings.Count(text, "'")))
+	return prefix + strings.ReplaceAll(strings.ReplaceAll(text, `\`, `\\`), "'", "''") + "'"
+}
+
 func defineText(names string, compute func(text string, a []value.Value) string, furtherParameters ...*value.Type) {
 	Define(names, value.Text, func(_ *value.Context, a []value.Value) value.Value {
 		return value.NewSubstring(compute(a[0].GetText(), a), a[0].GetText())
@@ -57,6 +66,7 @@ func defineText(names string, compute func(text string, a []value.Value) string,
 func init() {
 	text, integer := value.Text, value.Int4
 	defineText("||", func(_ string, a []value.Value) string { return joinTexts(a, "") }, text)
+	defineText("quote_literal", func(s string, _ []value.Value) string { return quoteLiteral(s) })
 	defineText("lower", func(s string, _ []value.Value) string { return shiftLetters(s, 'A', 'a') })
 	defineText("upper", func(s string, _ []value.Value) string { return shiftLetters(s, 'a', 'A') })
 	for name, trim := range map[string]func(string, string) string{"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight} {

@@ -288,3 +288,6 @@ SELECT E'\303\244\v\x41\x\1011', U&'\00e4\+01F600\D83D\DE00\\', $a$'$$a$, 1 AS a
 SELECT sum(feeder_id) OVER (w) FROM feeders WINDOW w AS (ORDER BY feeder_id ROWS 1 PRECEDING)
 SELECT sum(feeder_id) OVER (w), sum(feeder_id) OVER v FROM feeders WINDOW w AS (ORDER BY feeder_id), v AS (ORDER BY feeder_id ROWS 1 PRECEDING)
 WITH RECURSIVE a(s, n, m, k) AS (SELECT 'a'::varchar(3), 1.5, rate, 1::numeric(2) + 1 FROM meters UNION SELECT (s || 'b')::varchar(3), (n + 1)::numeric(4, 2), m + 1, k FROM a WHERE n < 5) SELECT * FROM a
+SELECT time '22:00:00+01', time '22:00:00.5 -05:30', time '24:00+0100'
+SELECT time '22:00:00+16'
+SELECT quote_literal(''), quote_literal('it''s'), quote_literal('a\b'), quote_literal(NULL::text), pg_is_other_temp_schema(11)

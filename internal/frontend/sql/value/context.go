@@ -11,6 +11,8 @@ type Context struct {
 	context.Context
 	// Location is the session's time zone.
 	Location *time.Location
+	// Encoding is that of the client's parameters and results.
+	Encoding *Encoding
 	// Now is the start of the transaction, and StatementStart that of the execution, in Unix microseconds.
 	Now, StatementStart int64
 	Session             Session

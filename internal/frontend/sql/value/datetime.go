@@ -58,11 +58,12 @@ func ComposeDate(year, month, day int64) int64 {
 }
 
 const timePatternText = `(\d\d?):(\d\d)(?::(\d\d)(\.\d{1,9})?)?`
+const offsetPatternText = `([-+])(\d\d?)(?::?([0-5]\d)(?::([0-5]\d))?)?`
 
 var (
-	timePattern      = regexp.MustCompile(`^` + timePatternText + `$`)
+	timePattern      = regexp.MustCompile(`^` + timePatternText + `(?: *` + offsetPatternText + `)?$`)
 	timestampPattern = regexp.MustCompile(`^(\d{4})-(\d\d?)-(\d\d?)(?:(?: +|T)` + timePatternText + ` *| +|$)` +
-		`(?:([-+])(\d\d?)(?::?([0-5]\d)(?::([0-5]\d))?)?|(Z|UTC|GMT|[A-Z]\w+/[\w/]+))?$`)
+		`(?:` + offsetPatternText + `|(Z|UTC|GMT|[A-Z]\w+/[\w/]+))?$`)
 	relativeDays = map[string]int64{"yesterday": -1, "today": 0, "tomorrow": 1}
 )
 
@@ -97,6 +98,15 @@ func composeTime(text string, groups []string) int64 {
 	return microseconds
 }
 
+// composeOffset takes the groups of offsetPatternText.
+func composeOffset(text string, groups []string) int64 {
+	offset := parseDigits(groups[1])*Hour + parseDigits(groups[2])*Minute + parseDigits(groups[3])*Second
+	if offset >= 16*Hour {
+		panic(Errorf("22009", "time zone displacement out of range: %.100q", text))
+	}
+	return parseDigits(groups[0]+"1") * offset
+}
+
 // parseDatetime returns the date's midnight and the time of day as written, and the instant that they name.
 func parseDatetime(c *Context, text string) (midnight, timeOfDay, instant int64) {
 	trimmed := trimSpace(text)
@@ -114,11 +124,7 @@ func parseDatetime(c *Context, text string) (midnight, timeOfDay, instant int64)
 	}
 	midnight, timeOfDay = ComposeDate(parseDigits(match[1]), parseDigits(match[2]), parseDigits(match[3])), composeTime(text, match[4:8])
 	if match[8] != "" {
-		offset := parseDigits(match[9])*Hour + parseDigits(match[10])*Minute + parseDigits(match[11])*Second
-		if offset >= 16*Hour {
-			panic(Errorf("22009", "time zone displacement out of range: %.100q", text))
-		}
-		return midnight, timeOfDay, midnight + timeOfDay - parseDigits(match[8]+"1")*offset
+		return midnight, timeOfDay, midnight + timeOfDay - composeOffset(text, match[8:12])
 	}
 	location := c.Location
 	if match[12] != "" {
@@ -147,7 +153,9 @@ func parseTime(_ *Context, text string) Value {
 	if match == nil {
 		panic(newFormatError(text, "HH:MM or HH:MM:SS"))
 	}
-	return NewInteger(composeTime(text, match[1:]))
+	timeOfDay := composeTime(text, match[1:5])
+	composeOffset(text, match[5:]) // JDBC sends one. PostgreSQL checks its range, and ignores it.
+	return NewInteger(timeOfDay)
 }
 
 func appendDate(_ *Context, buffer []byte, v Value) []byte {

@@ -26,6 +26,7 @@ const (
 	InvalidParameterValue     = "22023"
 	InvalidEscapeSequence     = "22025"
 	InvalidTextRepresentation = "22P02"
+	UntranslatableCharacter   = "22P05"
 	NoActiveTransaction       = "25P01"
 	InFailedTransaction       = "25P02"
 	InsufficientPrivilege     = "42501"
