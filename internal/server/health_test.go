@@ -32,7 +32,8 @@ func TestHealthCheckFailsWhileFullMemtablesAwaitTheCoordinators(t *testing.T) {
 			f.KillCoordinator(name)
 		}
 		err := writeRow()
-		for ; err == nil; err = writeRow() {
+		for err == nil {
+			err = writeRow()
 		}
 		require.ErrorIs(t, err, client.ErrOverloaded)
 		require.ErrorContains(t, owner.CheckHealth(), "no flush has completed")
