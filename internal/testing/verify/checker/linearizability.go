@@ -68,11 +68,11 @@ func (s rowState) applyStep(next *step) (isValid bool, changed rowState) {
 	return result == next.operation.Result, s
 }
 
-// searchRow tries each of applyDelays. An order that is valid with a short delay is
+// searchRow tries each of listDelayLimits. An order that is valid with a short delay is
 // valid with any, and only the last search, without a limit, can refute the history.
 func searchRow(steps []porcupine.Operation, timeout time.Duration) (verdict porcupine.CheckResult) {
-	for _, delay := range applyDelays {
-		verdict = porcupine.CheckOperationsTimeout(rowModel, addDeadlines(steps, delay), timeout)
+	for _, limit := range listDelayLimits(steps) {
+		verdict = porcupine.CheckOperationsTimeout(rowModel, addDeadlines(steps, limit), timeout)
 		if verdict != porcupine.Illegal {
 			break
 		}
@@ -91,7 +91,7 @@ func checkRows(recorded *history.History, rowTimeout time.Duration) []Violation 
 		if verdict == porcupine.Ok {
 			continue
 		}
-		violation := explainRow(key, addDeadlines(steps, unlimitedDelay), rowTimeout)
+		violation := explainRow(key, addDeadlines(steps, delayLimit{delay: unlimitedDelay}), rowTimeout)
 		if verdict == porcupine.Unknown {
 			undecidedCount++
 			violation = Violation{PromiseUndecided, fmt.Sprintf("no verdict within %v; %s", rowTimeout, violation.Message)}

@@ -18,17 +18,45 @@ const openReturn = math.MaxInt64
 // unlimitedDelay exceeds the duration of any history.
 const unlimitedDelay time.Duration = math.MaxInt64 / 2
 
-// applyDelays are the limits, in successive searches, on the time from the error of an
-// open write until it applies. A search is exponential in the number of writes that may
-// apply at one instant, and nearly all apply promptly or never.
-var applyDelays = []time.Duration{time.Millisecond, 250 * time.Millisecond, time.Second, 4 * time.Second, 16 * time.Second, unlimitedDelay}
+// promptDelay is the time within which nearly every open write applies, if it does.
+const promptDelay = time.Second
 
-// addDeadlines returns steps in which each open write applies within delay of its
-// error, or never. Ordering it after the step of its deadline stands for never.
-func addDeadlines(steps []porcupine.Operation, delay time.Duration) []porcupine.Operation {
+// delayLimit bounds the time from the error of an open write until it applies.
+type delayLimit struct {
+	delay time.Duration
+	// The writes with a call in [stallStart, stallEnd) have no limit.
+	stallStart, stallEnd time.Duration
+}
+
+// listDelayLimits returns the limits of successive searches. A search is exponential in the number of writes
+// that may apply at one instant. Nearly all apply promptly or never, except for those that a fault stalls as it begins.
+func listDelayLimits(steps []porcupine.Operation) []delayLimit {
+	var callTimes []time.Duration
+	for _, current := range steps {
+		if write := current.Input.(*step); write.isOpen {
+			callTimes = append(callTimes, write.operation.Call)
+		}
+	}
+	slices.Sort(callTimes)
+	limits := []delayLimit{{delay: time.Millisecond}, {delay: promptDelay / 4}, {delay: promptDelay}}
+	for _, callTime := range callTimes {
+		if callTime >= limits[len(limits)-1].stallEnd {
+			limits = append(limits, delayLimit{promptDelay / 4, callTime, callTime + promptDelay})
+		}
+	}
+	return append(limits, delayLimit{delay: 4 * promptDelay}, delayLimit{delay: 16 * promptDelay}, delayLimit{delay: unlimitedDelay})
+}
+
+// addDeadlines returns steps in which each open write applies within its
+// limit, or never. Ordering it after the step of its deadline stands for never.
+func addDeadlines(steps []porcupine.Operation, limit delayLimit) []porcupine.Operation {
 	limited := slices.Clone(steps)
 	for index, original := range steps {
 		if write := *original.Input.(*step); write.isOpen {
+			delay := limit.delay
+			if limit.stallStart <= write.operation.Call && write.operation.Call < limit.stallEnd {
+				delay = unlimitedDelay
+			}
 			write.deadline = int64(write.operation.Return + delay)
 			limited[index].Input, limited[index].Return = &write, write.deadline
 			marker := &step{operation: write.operation, deadline: write.deadline}

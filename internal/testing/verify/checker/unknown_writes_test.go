@@ -106,3 +106,21 @@ func TestVerdictEqualsThatOfASearchWithoutReductions(t *testing.T) {
 	}
 	require.Greater(t, min(verdictCounts[true], verdictCounts[false]), 500, "verdictCounts=%v", verdictCounts)
 }
+
+// A deletion applies after 30 s, in which other writes with an unknown outcome do not apply.
+func TestWriteThatAppliesAfterAFullDiskGetsAVerdict(t *testing.T) {
+	tested := operations{newPut("a", "old"), newSwap("a", "set", true), newUnknownWrite(history.Mutation{Action: history.ActionDeleteFamily})}
+	for index := range 60 {
+		refused := history.Mutation{Action: history.ActionIncrement, Delta: 1 << index}
+		if index%3 == 0 {
+			refused = history.Mutation{Action: history.ActionDeleteRow}
+		}
+		tested = append(tested, newUnknownWrite(refused), newGet("a", history.Row{Left: "old", Right: "old", Register: "set"}))
+	}
+	tested = append(tested, newGet("a", newPair("old")))
+	for index := range tested {
+		tested[index].Call = time.Duration(index) * time.Second / 4
+		tested[index].Return = tested[index].Call + time.Millisecond
+	}
+	require.Empty(t, CheckHistory(&history.History{Keys: []string{"a"}, Operations: tested}, Options{}).Violations)
+}
