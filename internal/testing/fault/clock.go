@@ -44,7 +44,7 @@ func (i *Injector) drawOffset(limits ...time.Duration) time.Duration {
 }
 
 func (i *Injector) setClockOffset(target string, offset time.Duration) error {
-	i.load.RecordEvent("clock_offset", target+" "+offset.String())
+	i.load.RecordEvent(eventClockOffset, target+" "+offset.String())
 	if slices.Contains(i.load.ListClientNames(), target) {
 		i.load.SetClockOffset(target, offset)
 		return nil

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
@@ -12,6 +13,8 @@ const (
 	eventEnd        = "end"
 	eventMustServe  = "must_serve"
 	eventLacksSpace = "lacks_space"
+	// The detail of eventClockOffset is a name and a duration.
+	eventClockOffset = "clock_offset"
 )
 
 func fillsDisks(kindName string) bool { return strings.Contains(kindName, "full") }
@@ -34,10 +37,30 @@ func ListPeriods(events []history.Event) (periods []history.FaultPeriod) {
 		case event.Kind == eventMustServe:
 			period.IsMasked = true
 		case event.Kind == eventLacksSpace:
-			period.LacksSpace = true
+			period.LacksSpace, period.BlocksFlushes = true, event.Detail == "full_disk"
 		case event.Kind == eventEnd:
 			period.End, isOpen = event.Time, false
 		}
 	}
 	return periods
+}
+
+// ListBackwardSteps returns the steps that the clock faults in events allow cluster time to take.
+func ListBackwardSteps(events []history.Event, coordinatorNames []string) (steps []history.BackwardStep) {
+	offsets := make([]time.Duration, len(coordinatorNames))
+	var previousMedian, highestMedian time.Duration
+	for _, event := range events {
+		name, offset, _ := strings.Cut(event.Detail, " ")
+		index := slices.Index(coordinatorNames, name)
+		if event.Kind != eventClockOffset || index < 0 {
+			continue
+		}
+		offsets[index], _ = time.ParseDuration(offset) // setClockOffset has formatted it.
+		median := slices.Sorted(slices.Values(offsets))[len(offsets)/2]
+		if median < previousMedian {
+			steps = append(steps, history.BackwardStep{Time: event.Time, Size: highestMedian - median})
+		}
+		previousMedian, highestMedian = median, max(highestMedian, median)
+	}
+	return steps
 }

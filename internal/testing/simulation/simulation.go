@@ -89,8 +89,10 @@ func Run(t *testing.T, options Options) *history.History {
 
 // runScript runs script under the load, and checks the history.
 func runScript(t *testing.T, options Options, script func(*simulation)) (recorded *history.History) {
+	var coordinatorNames []string
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, options)
+		coordinatorNames = s.ListCoordinatorNames()
 		finishLoad := sync.OnceFunc(func() { recorded = s.finishLoad() })
 		defer finishLoad() // After a fatal failure, open clients would keep simulated time running.
 		script(s)
@@ -102,7 +104,10 @@ func runScript(t *testing.T, options Options, script func(*simulation)) (recorde
 			require.NoError(t, load.CheckRetainedData(t.Context(), s.client, s.hasClockSkew()))
 		}
 	})
-	checks := checker.Options{MaxUnavailable: fault.MaxUnavailable, Faults: fault.ListPeriods(recorded.Events), ExemptsUnmaskedFaults: true, RequiresSuccess: true}
+	checks := checker.Options{
+		MaxUnavailable: fault.MaxUnavailable, Faults: fault.ListPeriods(recorded.Events), ExemptsUnmaskedFaults: true, RequiresSuccess: true,
+		BackwardSteps: fault.ListBackwardSteps(recorded.Events, coordinatorNames),
+	}
 	for _, violation := range checker.CheckHistory(recorded, checks).Violations {
 		t.Errorf("%s: %s", violation.Promise, violation.Message)
 	}

@@ -138,7 +138,10 @@ func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 			violations = append(violations, checker.Violation{Promise: checker.PromiseNoError, Message: fmt.Sprintf("%s logged %q", node.Name, line)})
 		}
 	}
-	result := checker.CheckHistory(recorded, checker.Options{MaxUnavailable: fault.MaxUnavailable, Faults: fault.ListPeriods(recorded.Events), RequiresSuccess: true})
+	result := checker.CheckHistory(recorded, checker.Options{
+		MaxUnavailable: fault.MaxUnavailable, Faults: fault.ListPeriods(recorded.Events), RequiresSuccess: true,
+		BackwardSteps: fault.ListBackwardSteps(recorded.Events, cluster.ListCoordinatorNames()),
+	})
 	result.Violations = append(violations, result.Violations...)
 	return buildReport(recorded, result, options)
 }

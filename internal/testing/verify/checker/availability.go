@@ -5,8 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
+
+// flushingActions are the region actions that need a flush.
+var flushingActions = []string{"flush", "compact", "move", "split", "merge", "alter", "drain"}
 
 // measureLongestWait returns zero for a probe, which addresses one server that may be down.
 func measureLongestWait(operation *history.Operation, options Options) (longest time.Duration) {
@@ -14,10 +18,11 @@ func measureLongestWait(operation *history.Operation, options Options) (longest 
 		return 0
 	}
 	start, needsNewFile := operation.Call, slices.Contains([]string{"snapshot", "restore", "backup"}, operation.Client)
+	needsFlush := operation.Kind == history.KindRegionAction && slices.Contains(flushingActions, operation.Client)
 	endWait := func(end time.Duration) {
 		wait := end - start
 		for _, period := range options.Faults {
-			if options.ExemptsUnmaskedFaults && !period.IsMasked || needsNewFile && period.LacksSpace {
+			if options.ExemptsUnmaskedFaults && !period.IsMasked || needsNewFile && period.LacksSpace || needsFlush && period.BlocksFlushes {
 				wait -= max(0, min(end, period.End)-max(start, period.Start))
 			}
 		}
@@ -31,7 +36,13 @@ func measureLongestWait(operation *history.Operation, options Options) (longest 
 }
 
 func isRefusalExplained(operation *history.Operation, options Options) bool {
-	return operation.Refusal == "" || slices.ContainsFunc(options.Faults, func(period history.FaultPeriod) bool {
+	if operation.Refusal == history.RefusalFutureClock {
+		// Cluster time may follow a step only once a majority of the coordinators is available.
+		return slices.ContainsFunc(options.BackwardSteps, func(step history.BackwardStep) bool {
+			return step.Size > pb.MaxClockLead && step.Time <= operation.Return && operation.Call < step.Time+step.Size+options.MaxUnavailable
+		})
+	}
+	return operation.Refusal == "" || options.MaxUnavailable == 0 || slices.ContainsFunc(options.Faults, func(period history.FaultPeriod) bool {
 		return (period.FillsDisks || operation.Refusal != history.RefusalNoSpace) &&
 			period.Start <= operation.Return && operation.Call-options.MaxUnavailable < period.End
 	})

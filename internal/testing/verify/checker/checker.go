@@ -42,6 +42,8 @@ type Options struct {
 	// Faults are all faults of the run, if MaxUnavailable is set. A refusal for lack of
 	// resources then needs one that ended less than MaxUnavailable before.
 	Faults []history.FaultPeriod
+	// BackwardSteps explain history.RefusalFutureClock until cluster time has caught up.
+	BackwardSteps []history.BackwardStep
 	// ExemptsUnmaskedFaults does not count the wait during a fault that is not masked.
 	ExemptsUnmaskedFaults bool
 	// RequiresSuccess makes it a violation that no call of a kind succeeded.
@@ -86,7 +88,7 @@ func CheckHistory(recorded *history.History, options Options) Result {
 		if wait := measureLongestWait(operation, options); wait > result.LongestUnavailable {
 			result.LongestUnavailable, longest = wait, operation
 		}
-		if options.MaxUnavailable > 0 && !isRefusalExplained(operation, options) {
+		if !isRefusalExplained(operation, options) {
 			report(PromiseAvailability, operation, "no fault explains the refusal")
 		}
 	}

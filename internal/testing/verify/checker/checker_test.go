@@ -232,6 +232,25 @@ func TestOnlySnapshotsMayWaitForSpace(t *testing.T) {
 	}
 }
 
+func TestOnlyRegionActionsMayWaitWhileFlushesAreBlocked(t *testing.T) {
+	for _, testCase := range []struct {
+		kind          history.Kind
+		clientName    string
+		blocksFlushes bool
+		expectedWait  time.Duration
+	}{
+		{history.KindRegionAction, "alter", true, 40 * time.Second},
+		{history.KindRegionAction, "alter", false, 70 * time.Second},
+		{history.KindRegionAction, "undrain", true, 70 * time.Second},
+		{history.KindMutate, "ingester0", true, 70 * time.Second},
+		{history.KindGet, "w0", true, 70 * time.Second},
+	} {
+		period := history.FaultPeriod{End: 30 * time.Second, IsMasked: true, LacksSpace: true, BlocksFlushes: testCase.blocksFlushes}
+		operation := &history.Operation{Kind: testCase.kind, Client: testCase.clientName, Return: 70 * time.Second}
+		require.Equal(t, testCase.expectedWait, measureLongestWait(operation, Options{Faults: []history.FaultPeriod{period}}), "%+v", testCase)
+	}
+}
+
 func TestRefusalNeedsARecentFault(t *testing.T) {
 	for _, testCase := range []struct {
 		refusal     history.Refusal

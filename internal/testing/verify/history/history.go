@@ -59,7 +59,7 @@ type Operation struct {
 	Return  time.Duration `json:"return"`
 	Outcome Outcome       `json:"outcome"`
 	Error   string        `json:"error,omitempty"`
-	// Refusal is set if the error names a lack of resources.
+	// Refusal is set if the error names a lack of resources, or a clock in the future.
 	Refusal Refusal `json:"refusal,omitempty"`
 
 	// Key is the row of a get, a probe or a mutation.
@@ -82,13 +82,15 @@ type Operation struct {
 // Auditor is the Client of the preload and of the reads of the whole table.
 const Auditor = "auditor"
 
-// Refusal is a lack of resources, which only a fault may cause.
+// Refusal is an error that only a fault may cause.
 type Refusal string
 
 // The refusals.
 const (
 	RefusalNoSpace    Refusal = "no_space"
 	RefusalOverloaded Refusal = "overloaded"
+	// RefusalFutureClock is the refusal of a merge because the clock of a region is in the future.
+	RefusalFutureClock Refusal = "future_clock"
 )
 
 // FaultPeriod lasts from the first of some overlapping faults until they are ended.
@@ -98,7 +100,12 @@ type FaultPeriod struct {
 	IsMasked, FillsDisks bool
 	// LacksSpace is set if a snapshot, restore or backup may wait for disk space meanwhile.
 	LacksSpace bool
+	// BlocksFlushes is set if the second of two racks has no reserve either, so that flushes wait too.
+	BlocksFlushes bool
 }
+
+// BackwardStep is a time at which the median of the coordinators' clocks was set to Size behind its highest earlier course.
+type BackwardStep struct{ Time, Size time.Duration }
 
 // Range is the keys in [Start, End), where an empty End is unbounded. The other
 // fields apply to scans.

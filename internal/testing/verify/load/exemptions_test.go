@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/checker"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
@@ -130,5 +131,37 @@ func TestFeedMayLackOnlyARepeatedGatewayWriteThatChangesNothing(t *testing.T) {
 		load := &Load{recorder: &recorder{history: history.History{Operations: []history.Operation{testCase.earlier, write}}}}
 		model := &changeModel{keys: []string{"row"}, states: map[string][]rowState{"row": {{row: history.Row{Left: "x", Register: testCase.register}}}}}
 		require.Equal(t, testCase.isExempt, (&changeChecker{load: load, model: model}).isEffectiveResend(&write, 1), name)
+	}
+}
+
+func TestMergeMayBeRefusedOnlyUntilABackwardStepOfTheMedianHasPassed(t *testing.T) {
+	refusal := fmt.Errorf("%w: merge regions 1 and 2: the clock of one is in the future", client.ErrInvalid)
+	for _, testCase := range []struct {
+		action      string
+		offsets     []string
+		delay       time.Duration
+		isExplained bool
+	}{
+		{"merge", []string{"c1 -1m", "c2 -2m"}, 0, true},
+		{"merge", []string{"c1 1m", "c2 2m", "c1 5s"}, 0, true},
+		{"merge", []string{"c1 -1m", "c2 -2m"}, 90 * time.Second, false},
+		{"split", []string{"c1 -1m", "c2 -2m"}, 0, false},
+		{"merge", []string{"c1 -9s", "c2 -2m"}, 0, false},
+		{"merge", []string{"c1 -1m", "s1 -1m", "s2 -1m"}, 0, false},
+		{"merge", []string{"c1 1m", "c2 2m"}, 0, false},
+	} {
+		running := Load{recorder: &recorder{}}
+		synctest.Test(t, func(t *testing.T) {
+			running.recorder.history.StartTime, running.regionActionCtx = time.Now(), t.Context()
+			for _, offset := range testCase.offsets {
+				running.RecordEvent("clock_offset", offset)
+			}
+			time.Sleep(testCase.delay)
+			running.runRegionAction(testCase.action, "row", func(context.Context) error { return refusal })
+		})
+		recorded := &running.recorder.history
+		options := checker.Options{MaxUnavailable: 30 * time.Second, BackwardSteps: fault.ListBackwardSteps(recorded.Events, []string{"c1", "c2", "c3"})}
+		require.Equal(t, testCase.isExplained, len(checker.CheckHistory(recorded, options).Violations) == 0, "%+v", testCase)
+		require.NotEmpty(t, checker.CheckHistory(recorded, checker.Options{}).Violations, "%+v", testCase)
 	}
 }

@@ -97,7 +97,7 @@ func classifyError(err error) history.Outcome {
 		return history.OutcomeWrongAnswer
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return history.OutcomeUnknown
-	case errors.Is(err, errDroppedFamily), errors.Is(err, errAbandoned), errors.Is(err, errExpectedRefusal):
+	case errors.Is(err, errDroppedFamily), errors.Is(err, errAbandoned), errors.Is(err, errExpectedRefusal), errors.Is(err, errFutureClock):
 		return history.OutcomeRefused
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
@@ -122,6 +122,8 @@ func classifyRefusal(err error, duration time.Duration) history.Refusal {
 	switch {
 	case duration < maxShortTimeout && errors.Is(err, context.DeadlineExceeded) && rpc.IsShed(err):
 		return "" // One of the short timeouts ended in a queue, which needs no fault.
+	case errors.Is(err, errFutureClock):
+		return history.RefusalFutureClock
 	case errors.Is(err, client.ErrNoSpace):
 		return history.RefusalNoSpace
 	case errors.Is(err, client.ErrOverloaded):

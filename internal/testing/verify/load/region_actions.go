@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,9 @@ var expectedRefusals = regexp.MustCompile(`is already the start of region|has no
 // errExpectedRefusal marks an error that expectedRefusals matches.
 var errExpectedRefusal = errors.New("the arguments do not fit the table")
 
+// errFutureClock marks the refusal of a merge that docs/clocks.md states. The checker requires its cause.
+var errFutureClock = errors.New("the clock of one is in the future")
+
 // StartRegionAction runs call concurrently, and records its result under the name action. Finish waits for it.
 func (l *Load) StartRegionAction(action, detail string, call func(context.Context) error) {
 	l.regionActions.Go(func() { l.runRegionAction(action, detail, call) })
@@ -62,6 +66,8 @@ func (l *Load) runRegionAction(action, detail string, call func(context.Context)
 	isPermanent := slices.ContainsFunc([]error{client.ErrInvalid, client.ErrNotFound, client.ErrCorrupt, client.ErrConflict}, func(kind error) bool { return errors.Is(err, kind) })
 	if err != nil && expectedRefusals.MatchString(err.Error()) {
 		err = fmt.Errorf("%w: %s", errExpectedRefusal, err.Error())
+	} else if action == "merge" && errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), errFutureClock.Error()) {
+		err = fmt.Errorf("%w: %s", errFutureClock, err.Error())
 	} else if isPermanent || (ctx.Err() == nil && classifyError(err) == history.OutcomeUnavailable && !errors.Is(err, client.ErrNoSpace)) {
 		err = errors.New(err.Error()) // Without a kind, it is unexpected.
 	}
