@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** A measurement, also that of a flush, makes hundreds of reads, and never checked its context.
 - **Fix:** It checks the context before each row. The next measurement or flush takes over the sample of a canceled one.
 - **Test:** `TestMeasurementOfDeletionsEndsWithItsContext`, `TestLargeRowLeavesAtOnceAfterACanceledMeasurement`.
-- **Cost:** After two cancellations in a row, the first sample is lost, so its large rows may leave the disk only by age.
+- **Cost:** Two cancellations in a row lost the first sample, which was [B118](bug-B118-lost-sample-of-deletions.md).

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
 // compactor runs the compactions of one region, one at a time.
@@ -152,16 +153,23 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 		next.deletingSources = next.set.listDeletingSources(inputs.End)
 	}
 	completesPurge := compaction.CompletesPurge(next.set.manifest, inputs)
+	var hiddenBytes uint64
 	for _, reference := range inputs.ListFiles(next.set.manifest) {
 		next.windowTimestamp = max(next.windowTimestamp, reference.WindowTimestamp)
 		if compaction.HasDeletions(reference) && !completesPurge {
 			next.deletionTimestamp = min(cmp.Or(next.deletionTimestamp, deletedNow), cmp.Or(reference.DeletionTimestamp, deletedNow))
+			hiddenBytes += reference.HiddenBytes
 		}
 		if inputs != compaction.SelectAllFiles(next.set.manifest) {
 			next.writeTimestamp = min(cmp.Or(next.writeTimestamp, noExpiry), max(reference.WriteTimestamp, 1))
 		}
 		if inheritedTime := getInheritedResultTime(reference); inheritedTime >= horizon.GetStorageFloor() {
 			next.inheritedResultTime = max(next.inheritedResultTime, inheritedTime)
+		}
+	}
+	if hiddenBytes > 0 {
+		next.measureRowBytes = func(written merge.Source) uint64 {
+			return measureInheritedBytes(j.ctx, hiddenBytes, written, next.set.files[:inputs.Start])
 		}
 	}
 	clusterTime, _ := j.engine.config.Clock.ReadTime()

@@ -3,10 +3,10 @@ package region
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -47,15 +47,37 @@ func (s *deletionSample) addDeletion(delta *row.Delta) {
 	s.totalCount++
 }
 
-// estimateRowBytes returns what the deleted cells occupy in older. The result only guides
-// compaction, and writes may wait for it, so a file is not read again after a failure. The result is
-// partial once ctx has ended.
+// measureRowBytes returns what the row, family and column deletions of source hide of older. s samples those
+// that measuredBytes does not include. The result is partial once ctx has ended.
+func (s deletionSample) measureRowBytes(ctx context.Context, measuredBytes uint64, source merge.Source, older []*file) uint64 {
+	measuredBytes += s.estimateRowBytes(ctx, older)
+	if s.shift == 0 {
+		return measuredBytes
+	}
+	return max(measuredBytes, estimateDeletedBytes(ctx, source, older))
+}
+
+// measureInheritedBytes returns how much of the inputBytes that the inputs of a compaction hid is still hidden
+// by its output. The others lay in the inputs. The result is above the true value by up to the error of the sample.
+func measureInheritedBytes(ctx context.Context, inputBytes uint64, output merge.Source, older []*file) uint64 {
+	strideBytes := getSampleStride(older)
+	if inputBytes <= strideBytes {
+		return inputBytes
+	}
+	sampledBytes := estimateDeletedBytes(ctx, output, older)
+	return min(inputBytes, sampledBytes+strideBytes+2*uint64(math.Sqrt(float64(sampledBytes)*float64(strideBytes))))
+}
+
+// estimateRowBytes returns what the deleted cells occupy in older. A row counts as at least its share of its file, because
+// the index and the filter can be larger than the cells. The result only guides compaction, and writes may
+// wait for it, so a file is not read again after a failure. The result is partial once ctx has ended.
 func (s deletionSample) estimateRowBytes(ctx context.Context, older []*file) (sizeBytes uint64) {
 	tombstonesByKey := map[string][][]byte{}
 	for _, deletion := range s.deletions {
 		tombstonesByKey[string(deletion.key)] = append(tombstonesByKey[string(deletion.key)], deletion.tombstones)
 	}
 	for _, olderFile := range older {
+		var cellBytes, rowCount uint64
 		for key, tombstoneLists := range tombstonesByKey {
 			if ctx.Err() != nil {
 				return sizeBytes
@@ -64,11 +86,13 @@ func (s deletionSample) estimateRowBytes(ctx context.Context, older []*file) (si
 			if err != nil {
 				break
 			}
+			weight := uint64(1)
 			if len(tombstoneLists) == 1 { // A key that recurs stands for no other row.
-				rowBytes <<= s.shift
+				weight <<= s.shift
 			}
-			sizeBytes += rowBytes
+			cellBytes, rowCount = cellBytes+rowBytes*weight, rowCount+min(rowBytes, 1)*weight
 		}
+		sizeBytes += max(cellBytes, estimateMeanRowBytes([]*file{olderFile}, rowCount))
 	}
 	return sizeBytes
 }
@@ -92,26 +116,34 @@ func selectDeletedColumns(tombstoneLists [][]byte) *row.Selection {
 	return selection
 }
 
-// estimateDeletedBytes returns what the deletions of snapshot hide of older. It samples the stored
-// bytes, and so finds the few large rows that a sample of many deletions omits. The result is partial once ctx has ended.
-func estimateDeletedBytes(ctx context.Context, snapshot *memtable.Snapshot, older []*file) (sizeBytes uint64) {
+// getSampleStride returns the distance between the stored bytes that estimateDeletedBytes samples.
+func getSampleStride(older []*file) uint64 {
 	strideBytes := uint64(1)
 	for _, olderFile := range older {
 		fileBytes, _ := olderFile.reader.EstimateSize(row.Range{})
 		strideBytes += fileBytes / maxSampledKeyCount
 	}
+	return strideBytes
+}
+
+// estimateDeletedBytes returns what the row, family and column deletions of source hide of older. It samples the stored
+// bytes, and so finds the few large rows that a sample of many deletions omits. The result is partial once ctx has ended.
+func estimateDeletedBytes(ctx context.Context, source merge.Source, older []*file) (sizeBytes uint64) {
+	strideBytes, deletions, deletedRanges := getSampleStride(older), merge.NewDeletions([]merge.Source{source}), listDeletedRanges(source)
 	for _, olderFile := range older {
 		keys, _ := olderFile.reader.SampleRowsBySize(ctx, strideBytes)
 		sampleCounts := map[string]uint64{} // A large row is sampled many times.
 		for _, key := range keys {
-			sampleCounts[string(key)]++
+			if _, isInRange := merge.SearchRanges(deletedRanges, key); !isInRange {
+				sampleCounts[string(key)]++
+			}
 		}
 		for keyText, sampleCount := range sampleCounts {
 			if ctx.Err() != nil {
 				return sizeBytes
 			}
 			key := []byte(keyText)
-			if tombstoneLists := listTombstones(snapshot, key); len(tombstoneLists) > 0 {
+			if tombstoneLists := listTombstones(deletions, key); len(tombstoneLists) > 0 {
 				deletedBytes, _ := olderFile.reader.EstimateRowSize(key, selectDeletedColumns(tombstoneLists))
 				rowBytes, _ := olderFile.reader.EstimateRowSize(key, &row.Selection{})
 				sizeBytes += sampleCount * (strideBytes * deletedBytes / max(rowBytes, deletedBytes, 1))
@@ -121,18 +153,22 @@ func estimateDeletedBytes(ctx context.Context, snapshot *memtable.Snapshot, olde
 	return sizeBytes
 }
 
+// listDeletedRanges returns no range for an unreadable source.
+func listDeletedRanges(source merge.Source) []row.Range {
+	var properties merge.ScanProperties
+	_ = source.GetScanProperties(&merge.Request{Selection: &row.Selection{}, MayBlock: true}, &properties)
+	return properties.RangeTombstones
+}
+
 // listTombstones returns the argument of selectDeletedColumns for the row with key.
-func listTombstones(snapshot *memtable.Snapshot, key []byte) (tombstoneLists [][]byte) {
-	request := &merge.Request{Selection: &row.Selection{}, MayBlock: true}
-	request.SetKey(key)
-	deltas, _ := snapshot.Get(request, nil)
+func listTombstones(deletions *merge.Deletions, key []byte) (tombstoneLists [][]byte) {
+	deltas, _ := deletions.GetTombstones(key)
 	tombstoneBytes := 0
 	for _, delta := range deltas {
 		if tombstoneBytes += len(delta.Tombstones); delta.Flags&row.Complete != 0 || tombstoneBytes > maxRowTombstoneBytes {
 			return [][]byte{nil}
-		} else if len(delta.Tombstones) > 0 {
-			tombstoneLists = append(tombstoneLists, delta.Tombstones)
 		}
+		tombstoneLists = append(tombstoneLists, delta.Tombstones)
 	}
 	return tombstoneLists
 }

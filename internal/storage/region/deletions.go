@@ -51,7 +51,7 @@ func (s *scheduler) startMeasurement() {
 	if s.engine.isCompactionPaused.Load() {
 		return
 	}
-	if r, set := s.popRegion(measurementJob, 1); r != nil {
+	if r, set := s.popRegion(measurementJob, 1); r != nil && set.frozen == nil {
 		r.schedule.measurementTime, set.active.measuredCount = time.Now(), set.active.deletionCount.Load()
 		s.startJob(r, measurementJob, func() error { return r.measureDeletions(r.lifetime) })
 	}
@@ -68,32 +68,35 @@ func (r *Region) measureDeletions(ctx context.Context) error {
 		return ErrClosed
 	}
 	defer set.releaseReference()
+	if set.frozen != nil { // The files lack its rows.
+		return nil
+	}
 	var snapshot memtable.Snapshot
-	r.mutex.Lock()
-	snapshot.Reset(&set.active.table, set.active.lastTimestamp)
+	var rowBytes uint64
 	active := set.active
-	canceledKeys, deletedKeys, rowBytes := active.measuringKeys, active.deletedKeys, active.measuredRowBytes
-	if r.isActiveBuffer(active) {
-		active.measuringKeys, active.deletedKeys = deletedKeys, deletionSample{}
+	for isResumed := true; isResumed; { // The sample of a canceled measurement comes first.
+		r.mutex.Lock()
+		if !r.isActiveBuffer(active) { // Its flush measures it.
+			r.mutex.Unlock()
+			return nil
+		}
+		snapshot.Reset(&active.table, active.lastTimestamp)
+		if isResumed = active.measuringKeys.totalCount > 0; !isResumed {
+			active.measuringKeys, active.deletedKeys = active.deletedKeys, deletionSample{}
+		}
+		sample, measuredBytes := active.measuringKeys, active.measuredRowBytes
+		r.mutex.Unlock()
+		rowBytes = sample.measureRowBytes(ctx, measuredBytes, &snapshot, set.files)
+		if err := ctx.Err(); err != nil {
+			return err // measuringKeys remains for the next measurement or flush.
+		}
+		r.mutex.Lock()
+		if r.isActiveBuffer(active) {
+			active.measuringKeys, active.measuredRowBytes = deletionSample{}, rowBytes
+		}
+		r.mutex.Unlock()
 	}
-	r.mutex.Unlock()
-	rowBytes += canceledKeys.estimateRowBytes(ctx, set.files) + deletedKeys.estimateRowBytes(ctx, set.files)
-	if canceledKeys.shift+deletedKeys.shift > 0 {
-		rowBytes = max(rowBytes, estimateDeletedBytes(ctx, &snapshot, set.files))
-	}
-	if err := ctx.Err(); err != nil {
-		return err // measuringKeys remains for the next measurement or flush.
-	}
-	r.mutex.Lock()
-	if r.isActiveBuffer(active) {
-		active.measuringKeys, active.measuredRowBytes = deletionSample{}, rowBytes
-	}
-	r.mutex.Unlock()
-	var properties merge.ScanProperties
-	if err := snapshot.GetScanProperties(&merge.Request{Selection: &row.Selection{}}, &properties); err != nil {
-		return err
-	}
-	set.active.hiddenBytes.Store(max(estimateHiddenBytes(set.files, set.active.deletionCount.Load(), properties.RangeTombstones), rowBytes))
+	active.hiddenBytes.Store(estimateHiddenBytes(set.files, active.deletionCount.Load(), listDeletedRanges(&snapshot), rowBytes))
 	return nil
 }
 
@@ -119,24 +122,35 @@ type rowDetector struct{}
 func (rowDetector) Add(*row.Delta) error           { return errRowFound }
 func (rowDetector) SetRangeTombstones([]row.Range) {}
 
-// estimateHiddenBytes returns how much of older a new file's tombstones hide.
-// The result only guides compaction, so an unreadable file counts as nothing.
-func estimateHiddenBytes(older []*file, tombstoneCount uint64, rangeTombstones []row.Range) (hiddenBytes uint64) {
-	if tombstoneCount == 0 && len(rangeTombstones) == 0 {
+// estimateHiddenBytes returns how much of older is hidden by rangeTombstones, and by tombstoneCount other
+// deletions that were measured to hide rowBytes. The result only guides compaction, so an unreadable file counts as nothing.
+func estimateHiddenBytes(older []*file, tombstoneCount uint64, rangeTombstones []row.Range, rowBytes uint64) uint64 {
+	return estimateRangeBytes(older, rangeTombstones) + max(estimateMeanRowBytes(older, tombstoneCount), rowBytes)
+}
+
+func estimateRangeBytes(files []*file, ranges []row.Range) (sizeBytes uint64) {
+	for _, listed := range files {
+		for _, keys := range ranges {
+			rangeBytes, err := listed.reader.EstimateSize(keys)
+			if err != nil {
+				break
+			}
+			sizeBytes += rangeBytes
+		}
+	}
+	return sizeBytes
+}
+
+// estimateMeanRowBytes returns the size of rowCount average rows of files.
+func estimateMeanRowBytes(files []*file, rowCount uint64) uint64 {
+	if rowCount == 0 {
 		return 0
 	}
-	var storedBytes, rowCount uint64
-	for _, olderFile := range older {
-		properties, err := olderFile.reader.GetProperties()
-		if err != nil {
-			continue
-		}
-		storedBytes, rowCount = storedBytes+olderFile.reference.File.SizeBytes, rowCount+properties.RowCount
-		for _, keys := range rangeTombstones {
-			if size, err := olderFile.reader.EstimateSize(keys); err == nil {
-				hiddenBytes += size
-			}
+	var storedBytes, storedCount uint64
+	for _, listed := range files {
+		if properties, err := listed.reader.GetProperties(); err == nil {
+			storedBytes, storedCount = storedBytes+listed.reference.File.SizeBytes, storedCount+properties.RowCount
 		}
 	}
-	return hiddenBytes + min(tombstoneCount, rowCount)*storedBytes/max(rowCount, 1)
+	return min(rowCount, storedCount) * storedBytes / max(storedCount, 1)
 }

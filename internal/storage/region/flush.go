@@ -106,12 +106,10 @@ func (j *job) writeFrozenBuffer(set *sourceSet, expiryTime int64, horizon dedup.
 	next := &sortedFile{set: set, olderCount: len(set.files), expiryTime: expiryTime, deletionTimestamp: frozen.deletionTimestamp}
 	var snapshot memtable.Snapshot
 	snapshot.Reset(&frozen.table, frozen.lastTimestamp)
-	next.minHiddenBytes = frozen.measuredRowBytes + frozen.measuringKeys.estimateRowBytes(j.ctx, set.files) + frozen.deletedKeys.estimateRowBytes(j.ctx, set.files)
-	if frozen.measuringKeys.shift+frozen.deletedKeys.shift > 0 {
-		next.minHiddenBytes = max(next.minHiddenBytes, estimateDeletedBytes(j.ctx, &snapshot, set.files))
-	}
-	if err := j.ctx.Err(); err != nil {
-		return nil, nil, err
+	// The file itself would also count overwritten rows, which a flush completes.
+	next.measureRowBytes = func(merge.Source) uint64 {
+		rowBytes := frozen.measuringKeys.measureRowBytes(j.ctx, frozen.measuredRowBytes, &snapshot, set.files)
+		return frozen.deletedKeys.measureRowBytes(j.ctx, rowBytes, &snapshot, set.files)
 	}
 	clusterTime, _ := j.engine.config.Clock.ReadTime()
 	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, next.requestIDs.AddEntry)); err != nil {

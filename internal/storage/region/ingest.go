@@ -61,8 +61,8 @@ type Ingestion struct {
 	beginReadPoint, maxStoredTimestamp int64
 	// deletionTimestamp is deletedNow once a mutation has deleted its row.
 	deletionTimestamp int64
-	// hasDeletion is set once a mutation has deleted anything.
-	hasDeletion bool
+	// deletedKeys samples the mutations that delete anything.
+	deletedKeys deletionSample
 	// isTimestampPersistent is set by PersistTimestamp.
 	isTimestampPersistent bool
 	// receiptTimestamp is the last result of AdvanceReceiptTimestamp.
@@ -216,6 +216,12 @@ func (i *Ingestion) commitFiles(id row.RequestID, deletedRanges []row.Range, lin
 	if id.GetIssueTime() <= 0 {
 		return fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
 	}
+	hasDeletion := i.deletedKeys.totalCount > 0 || len(deletedRanges) > 0
+	if hasDeletion { // Deletions are measured against files alone.
+		if err := r.Flush(i.job.ctx); err != nil {
+			return err
+		}
+	}
 	entry := dedup.NewEntry(id, nil)
 	// The bounds of the file's reference clip its range tombstones to the region.
 	i.sink.SetRangeTombstones(merge.UniteRanges(deletedRanges))
@@ -252,7 +258,7 @@ func (i *Ingestion) commitFiles(id row.RequestID, deletedRanges []row.Range, lin
 			files[0].DeletionTimestamp = 0
 		}
 		manifest.Files = append(manifest.Files, files...)
-		if i.hasDeletion || len(deletedRanges) > 0 {
+		if hasDeletion {
 			manifest.LastDeletionTimestamp = max(manifest.LastDeletionTimestamp, now.Timestamp)
 		}
 		now.StoreInManifest(manifest)
@@ -277,6 +283,9 @@ func (i *Ingestion) finishFile(entry dedup.Entry) ([]*pb.FileReference, error) {
 	defer set.releaseReference()
 	next := &sortedFile{set: set, olderCount: len(set.files), expiryTime: i.region.getExpiryTime(set, readPoint), deletionTimestamp: i.deletionTimestamp}
 	next.followsFlush = true
+	next.measureRowBytes = func(written merge.Source) uint64 {
+		return i.deletedKeys.measureRowBytes(i.job.ctx, 0, written, set.files)
+	}
 	next.requestIDs.AddEntry(entry)
 	return i.sink.finishFile(next)
 }

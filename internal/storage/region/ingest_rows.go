@@ -97,7 +97,9 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 		i.sink.bufferBytes = bufferBytes
 		i.sink.chargeBuffers()
 	}
-	i.hasDeletion = i.hasDeletion || delta.Flags&row.Complete != 0 || len(delta.Tombstones) > 0
+	if delta.Flags&row.Complete != 0 || len(delta.Tombstones) > 0 {
+		i.deletedKeys.addDeletion(delta)
+	}
 	if delta.Flags&row.Complete != 0 {
 		i.deletionTimestamp, i.isRowDeleted = deletedNow, true
 	}

@@ -47,8 +47,9 @@ type sortedFile struct {
 	deletingSources []merge.Source
 	// With VERSIONS_COMPLETE, the file's rows must get their versions of the older files; see versions.go.
 	versions pb.FileReference_Versions
-	// minHiddenBytes is what the deleted rows were measured to occupy in the older files.
-	minHiddenBytes uint64
+	// measureRowBytes returns what the row, family and column deletions of the written file hide of the
+	// older ones. It is nil if there are none. Its result is partial once the job's context has ended.
+	measureRowBytes func(written merge.Source) uint64
 	// resetExpiryTime, unless zero, is the earlier TTL clock that the file's commit gives the region.
 	resetExpiryTime int64
 	// rewriter is set only by RepairClock.
@@ -187,7 +188,6 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 	reference := &pb.FileReference{
 		File: stored, StartKey: j.keys.Start, EndKey: j.keys.End, NewestRequestTime: next.requestIDs.NewestTime,
 		ReferencedBytes: stored.SizeBytes,
-		HiddenBytes:     max(estimateHiddenBytes(next.set.files[:next.olderCount], tombstoneCount, s.rangeTombstones), next.minHiddenBytes),
 		ExpiryTimestamp: s.expiries.selectRewriteTime(expiryTime),
 		RequestBytes:    s.GetSideBlockBytes(),
 		HasOnlyRequests: s.isEmpty(),
@@ -198,7 +198,8 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 	if !reference.HasNoResultData {
 		reference.InheritedResultTime = next.inheritedResultTime
 	}
-	if (next.olderCount > 0 || next.followsFlush) && (tombstoneCount > 0 || len(s.rangeTombstones) > 0) {
+	hasDeletions := tombstoneCount > 0 || len(s.rangeTombstones) > 0
+	if hasDeletions && (next.olderCount > 0 || next.followsFlush) {
 		clusterTime, _ := j.engine.config.Clock.ReadTime()
 		reference.DeletionTimestamp = min(cmp.Or(next.deletionTimestamp, deletedNow), clusterTime)
 	}
@@ -207,7 +208,24 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 	opened := j.engine.openFile(reference)
 	j.openFiles = append(j.openFiles, opened)
 	s.describeWindow(opened, next, properties.MaxTimestamp)
-	return []*pb.FileReference{reference}, opened.reader.Warm(j.ctx)
+	if err := opened.reader.Warm(j.ctx); err != nil {
+		return nil, err
+	}
+	if hasDeletions && next.olderCount > 0 {
+		var rowBytes uint64
+		if next.measureRowBytes != nil {
+			rowBytes = next.measureRowBytes(opened.reader)
+		}
+		reference.HiddenBytes = estimateHiddenBytes(next.set.files[:next.olderCount], tombstoneCount, s.rangeTombstones, rowBytes) + estimateTombstoneBytes(reference, properties)
+	}
+	return []*pb.FileReference{reference}, j.ctx.Err()
+}
+
+// estimateTombstoneBytes returns what the keys of a file's tombstones occupy in it. A purge frees
+// them too, and they can be larger than the rows that they hide.
+func estimateTombstoneBytes(reference *pb.FileReference, properties sstable.Properties) uint64 {
+	share := float64(properties.TombstoneCount) * float64(len(properties.FirstKey)) / float64(max(properties.DataBytes, 1))
+	return uint64(min(share, 1) * float64(reference.File.SizeBytes-reference.RequestBytes))
 }
 
 // pacedFragments paces a job within one wide row.
