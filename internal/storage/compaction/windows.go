@@ -2,7 +2,9 @@ package compaction
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -77,6 +79,26 @@ func (p Policy) ListWindows(manifest *pb.Manifest) (windows []Interval) {
 		windowBytes += reference.ReferencedBytes
 	}
 	return append(windows, Interval{start, len(manifest.Files)})
+}
+
+// InterleaveFiles merges two lists of files that share no key, so that each file stays in its window. Each list keeps
+// its order, except that files without rows come last, where they cause no rewrite of a closed window.
+func InterleaveFiles(left, right []*pb.FileReference) []*pb.FileReference {
+	timestamps := map[*pb.FileReference]int64{}
+	for _, files := range [][]*pb.FileReference{left, right} {
+		var maxTimestamp int64
+		for _, reference := range files {
+			if reference.HasOnlyRequests {
+				timestamps[reference] = math.MaxInt64
+			} else {
+				maxTimestamp = max(maxTimestamp, reference.WindowTimestamp)
+				timestamps[reference] = maxTimestamp
+			}
+		}
+	}
+	files := slices.Concat(left, right)
+	slices.SortStableFunc(files, func(first, second *pb.FileReference) int { return cmp.Compare(timestamps[first], timestamps[second]) })
+	return files
 }
 
 // CountUnmergedFiles returns the number of files without the first one of each closed window.

@@ -72,7 +72,7 @@ func CoalesceManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 		return nil, fmt.Errorf("merge regions %d and %d: a schema change is in progress: %w", left.RegionId, right.RegionId, ErrUnavailable)
 	}
 	coalesced, right := proto.CloneOf(left), proto.CloneOf(right)
-	coalesced.Files = append(coalesced.Files, right.Files...)
+	coalesced.Files = compaction.InterleaveFiles(coalesced.Files, right.Files)
 	coalesced.ChangeLog = changelog.CoalesceLogs(coalesced.ChangeLog, right.ChangeLog)
 	coalesced.HasHeldRows = left.HasHeldRows && right.HasHeldRows
 	coalesced.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)

@@ -34,11 +34,16 @@ var (
 
 // TestSeriesMatchModel is TestEngineMatchesModel for thousands of regular rows, which reach key runs, copied blocks,
 // vector aggregates, compact pages and skipping by time. It ends with a purge, after which no file may hold a deleted cell.
-func TestSeriesMatchModel(t *testing.T) {
+func TestSeriesMatchModel(t *testing.T) { runSeriesSeeds(t, 1) }
+
+// Frequent splits and merges interleave the windows, tombstones and purge marks of several regions.
+func TestSeriesOfMergedRegionsMatchModel(t *testing.T) { runSeriesSeeds(t, 7) }
+
+func runSeriesSeeds(t *testing.T, transitionWeight int) {
 	for seed := *firstSeriesSeed; seed < *firstSeriesSeed+*seriesSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSeriesComparison(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runSeriesComparison(t, seed, transitionWeight) })
 		})
 	}
 }
@@ -78,7 +83,7 @@ func identifyCell(key string, cell row.Cell) cellIdentity {
 	return cellIdentity{key, string(cell.Family), string(cell.Qualifier), cell.Timestamp}
 }
 
-func runSeriesComparison(t *testing.T, seed uint64) {
+func runSeriesComparison(t *testing.T, seed uint64, transitionWeight int) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	c := &seriesComparison{
 		comparison: &comparison{t: t, clock: regiontest.NewManualClock(startTime), generator: generator{Rand: random, now: startTime}},
@@ -110,7 +115,7 @@ func runSeriesComparison(t *testing.T, seed uint64) {
 		{2, func() { require.NoError(t, c.drawRegion().BeginPurge(t.Context())) }},
 		{2, func() { require.NoError(t, c.drawRegion().Compact(t.Context())) }},
 		{4, func() { require.NoError(t, c.drawRegion().CompactNewerFiles(t.Context(), c.IntN(4), 1+c.IntN(3))) }},
-		{1, c.splitSeries}, {1, c.coalesceRegions}, {1, c.restartSeries}, {drawElement(random, 0, 1, 3), c.changeSeriesSchema},
+		{transitionWeight, c.splitSeries}, {transitionWeight, c.coalesceRegions}, {1, c.restartSeries}, {drawElement(random, 0, 1, 3), c.changeSeriesSchema},
 		{drawElement(random, 0, 5), c.restoreSeries},
 	} {
 		steps = append(steps, slices.Repeat([]func(){step.run}, step.weight)...)

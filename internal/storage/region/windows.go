@@ -18,6 +18,9 @@ func (s *rowSink) describeWindow(written *file, next *sortedFile, maxCellTimesta
 	if j.engine.isBelowVersion4() {
 		return
 	}
+	if s.isEmpty() { // The timestamp of removed rows would keep later imports in its window.
+		return
+	}
 	clusterTime, _ := j.engine.config.Clock.ReadTime()
 	if next.windowTimestamp != 0 {
 		maxCellTimestamp = next.windowTimestamp

@@ -24,6 +24,11 @@ var windowMutants = []mutant{
 		"storage/region", "ImportedHistoryHasWindows",
 	},
 	{
+		"windows: a merge of regions keeps the order of each one's files",
+		"storage/compaction/windows.go", "maxTimestamp = max(maxTimestamp, reference.WindowTimestamp)", "maxTimestamp = reference.WindowTimestamp",
+		"storage/region", "SeriesOfMergedRegions",
+	},
+	{
 		"windows: limits on the number of files apply per window",
 		"storage/compaction/windows.go", "len(manifest.Files) - (len(p.ListWindows(manifest)) - 1)", "len(manifest.Files)",
 		"storage/region", "ImportedHistoryHasWindows",
