@@ -128,6 +128,11 @@ func runSeriesComparison(t *testing.T, seed uint64, transitionWeight int) {
 		c.advanceClock(seriesStepTime)
 		c.synchronizeClocks()
 		steps[c.IntN(len(steps))]()
+		for _, current := range c.regions {
+			if len(current.GetManifest().Files) >= 70 { // At 80 the region refuses ingestions, and compaction is paused.
+				require.NoError(t, current.Compact(t.Context()))
+			}
+		}
 	}
 	c.compareSeriesReads()
 	c.requireErasure()
