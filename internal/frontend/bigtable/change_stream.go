@@ -22,9 +22,10 @@ import (
 )
 
 const (
-	// maxPositionCount bounds the size of a token and the pages of a round. A partition whose
-	// cursor outgrows it is split.
+	// maxPositionCount bounds the pages of a round. A partition with more regions is split.
 	maxPositionCount = 16
+	// maxTokenPositionCount bounds the size of a token. Regions that merge under a backlog keep their positions until that has passed them.
+	maxTokenPositionCount = 4 * maxPositionCount
 	// A table starts with one partition per region, up to about this many.
 	targetPartitionCount     = 64
 	defaultHeartbeatInterval = 5 * time.Second
@@ -38,7 +39,10 @@ const (
 	batchTimeout = 250 * time.Millisecond
 )
 
-var errStreamClosed = errors.New("the change stream has sent its CloseStream")
+var (
+	errStreamClosed  = errors.New("the change stream has sent its CloseStream")
+	errTooManyRanges = errors.New("the feed exceeds maxPositionCount or maxTokenPositionCount")
+)
 
 // changeStreamRequest is a request of either method. Views have no change stream.
 type changeStreamRequest struct{ tableName string }
@@ -134,8 +138,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 	r.addFamilies(info.Families)
 	// The families must be no older than the cursor, which may still be in the future.
 	r.completeFamilies = sync.OnceValue(func() error {
-		keys := client.Range{Start: r.cursor.Positions[0].Keys.Start, End: r.cursor.Positions[len(r.cursor.Positions)-1].Keys.End}
-		current, err := extension.DescribeForRange(ctx, table.Table, keys)
+		current, err := extension.DescribeForRange(ctx, table.Table, getCursorKeys(r.cursor))
 		if err != nil {
 			return err
 		}
@@ -145,10 +148,16 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		return err
 	})
 	options := client.ChangeOptions{Follow: true, Until: endTime, IgnoresFamilyOrder: true, BeforeRound: r.admitRound}
-	for len(r.ranges) <= maxPositionCount {
-		if err := r.followChanges(ctx, table.Table, options, heartbeatInterval); errors.Is(err, errStreamClosed) {
+	for {
+		start, err := r.selectFeedStart(ctx, table.Table)
+		if err != nil {
+			return err
+		} else if len(r.ranges) > maxPositionCount {
+			return r.splitPartition()
+		}
+		if err := r.followChanges(ctx, table.Table, start, options, heartbeatInterval); errors.Is(err, errStreamClosed) {
 			return nil
-		} else if !errors.Is(err, errPaused) {
+		} else if !errors.Is(err, errPaused) && !errors.Is(err, errTooManyRanges) {
 			return err
 		}
 		r.reservation.Resize(int(r.queue.queuedBytes.Load()))
@@ -158,15 +167,29 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		r.reservation.Release()
 		options.IgnoresRetention = true // as for a feed that falls behind
 	}
-	return r.splitPartition()
 }
 
-// followChanges continues at r.cursor. With errPaused, it has dropped the changes that the caller was too slow to read.
-func (r *changeReader) followChanges(ctx context.Context, table *client.Table, options client.ChangeOptions, heartbeatInterval time.Duration) error {
+// selectFeedStart returns r.cursor, or if that has too many positions, the earliest one of each region. It sets r.ranges.
+func (r *changeReader) selectFeedStart(ctx context.Context, table *client.Table) (start client.ChangeCursor, err error) {
+	start = r.cursor
+	if count := len(start.Positions); count <= maxTokenPositionCount && max(count, len(r.ranges)) > maxPositionCount {
+		start, err = rewindEachRegion(ctx, table, r.cursor)
+	}
+	r.ranges = start.Positions
+	return start, err
+}
+
+// followChanges reads from start, and sends the changes after r.cursor. With errPaused, it has dropped those that the caller was too slow to read.
+func (r *changeReader) followChanges(ctx context.Context, table *client.Table, start client.ChangeCursor, options client.ChangeOptions, heartbeatInterval time.Duration) error {
 	var heartbeatTime time.Time
 	endTime := options.Until
-	for batch, err := range table.ReadChanges(ctx, r.cursor, options) {
+	for batch, err := range table.ReadChanges(ctx, start, options) {
 		if err == nil {
+			r.ranges = batch.Cursor.Positions
+			isRewound := !start.HasReached(r.cursor)
+			if start = batch.Cursor; isRewound {
+				batch = skipSentChanges(r.cursor, batch)
+			}
 			err = r.sendBatch(ctx, batch)
 		}
 		if err == nil && (time.Since(heartbeatTime) >= heartbeatInterval || endTime != 0 && r.cursor.GetWatermark() >= endTime) {
@@ -175,8 +198,8 @@ func (r *changeReader) followChanges(ctx context.Context, table *client.Table, o
 		if err != nil {
 			return err
 		}
-		if len(r.ranges) > maxPositionCount {
-			return r.splitPartition()
+		if len(r.ranges) > maxPositionCount || len(r.cursor.Positions) > maxTokenPositionCount {
+			return errTooManyRanges
 		}
 	}
 	return r.closeStream(&bigtablepb.ReadChangeStreamResponse_CloseStream{Status: status.New(codes.OK, "").Proto()})
@@ -212,7 +235,11 @@ func (r *changeReader) admitRound(ctx context.Context) error {
 	if err := authorizeCluster(ctx, pb.Right_RIGHT_NONE); err != nil {
 		return err
 	}
-	return r.reservation.Acquire(ctx, len(r.cursor.Positions)*positionBytes, admissionTimeout)
+	return r.reservation.Acquire(ctx, r.getRoundBytes(), admissionTimeout)
+}
+
+func (r *changeReader) getRoundBytes() int {
+	return min(len(r.cursor.Positions), maxPositionCount) * positionBytes
 }
 
 func (r *changeReader) sendBatch(ctx context.Context, batch *client.ChangeBatch) error {
@@ -221,14 +248,14 @@ func (r *changeReader) sendBatch(ctx context.Context, batch *client.ChangeBatch)
 		sizeBytes += changeOverheadBytes + estimateRowBytes(client.Row{Key: batch.Changes[index].Key, Cells: batch.Changes[index].Cells})/copyCount
 	}
 	// A smaller size could move the reservation to a class that has not admitted it.
-	if sizeBytes > len(r.cursor.Positions)*positionBytes {
+	if sizeBytes > r.getRoundBytes() {
 		r.reservation.Resize(sizeBytes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	defer r.reservation.Release()
 	slices.SortFunc(batch.Changes, func(left, right client.Change) int { return compareChanges(&left, &right) })
-	r.cursor, r.ranges = findCursorBefore(r.cursor, batch), batch.Cursor.Positions
+	r.cursor = findCursorBefore(r.cursor, batch)
 	for index := range batch.Changes {
 		if r.queue.waitForQueuedBytes(ctx, sendQuotaBytes) != nil {
 			return errPaused

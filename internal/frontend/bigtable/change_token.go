@@ -93,9 +93,13 @@ func joinTokens(tokens []*bigtablepb.StreamContinuationToken, keys client.Range)
 	return joined, nil
 }
 
+// getCursorKeys requires contiguous positions.
+func getCursorKeys(cursor client.ChangeCursor) client.Range {
+	return client.Range{Start: cursor.Positions[0].Keys.Start, End: cursor.Positions[len(cursor.Positions)-1].Keys.End}
+}
+
 func encodeContinuation(cursor client.ChangeCursor) *bigtablepb.StreamContinuationToken {
-	keys := client.Range{Start: cursor.Positions[0].Keys.Start, End: cursor.Positions[len(cursor.Positions)-1].Keys.End}
-	return &bigtablepb.StreamContinuationToken{Partition: encodePartition(keys), Token: encodeToken(cursor)}
+	return &bigtablepb.StreamContinuationToken{Partition: encodePartition(getCursorKeys(cursor)), Token: encodeToken(cursor)}
 }
 
 func encodePartition(keys client.Range) *bigtablepb.StreamPartition {

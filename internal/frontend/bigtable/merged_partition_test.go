@@ -3,42 +3,96 @@ package bigtable
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+	"github.com/kobalt-grid/regiondb/client"
 )
 
-func TestPartitionOfMergedRegionsDoesNotSplit(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		request := f.enableChangeStream()
-		const callCount = 2 * maxPositionCount
-		for index := range 16 * callCount {
-			f.putValue(fmt.Sprintf("m%02d", index%callCount), strings.Repeat("v", 32<<10))
+// readPartly returns the first changeCount changes of a partition, which must not close before them.
+func (f *fixture) readPartly(request *changeRequest, changeCount int) (changes []streamedChange) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	defer cancel()
+	stream, err := f.data.ReadChangeStream(ctx, request)
+	require.NoError(f.t, err)
+	var responses []*bigtablepb.ReadChangeStreamResponse
+	for changeCount > 0 {
+		response, err := stream.Recv()
+		require.NoError(f.t, err)
+		require.Nil(f.t, response.GetCloseStream(), "the partition was closed with new_partitions")
+		if responses = append(responses, response); response.GetDataChange().GetDone() {
+			changeCount--
 		}
-		for index := range callCount {
-			splitKey := fmt.Appendf(nil, "m%02d", index+1)
-			require.NoError(t, f.native.SplitRegion(t.Context(), splitKey))
-			ctx, cancel := context.WithCancel(t.Context())
-			stream, err := f.data.ReadChangeStream(ctx, request)
-			require.NoError(t, err)
-			// Each call reads two changes, so the backlog stays larger than a page.
-			for changeCount := 0; changeCount < 2; {
-				response, err := stream.Recv()
-				require.NoError(t, err)
-				regions, err := f.native.ListRegions(ctx)
-				require.NoError(t, err)
-				require.LessOrEqual(t, len(regions), maxPositionCount)
-				openbug.RequireCorrect(t, response.GetCloseStream() == nil, "a partition of %d regions was closed with new_partitions", len(regions))
-				if token := response.GetDataChange().GetToken(); token != "" {
-					request, changeCount = newResumeRequest(nil, token), changeCount+1
+	}
+	return mergeChanges(f.t, responses)
+}
+
+// Between two calls, the table's region splits at another key and merges again. Each call reads
+// a few changes, so the backlog stays larger than a page. Seed 0 takes the keys in order.
+func TestPartitionOfMergedRegionsDoesNotSplit(t *testing.T) {
+	const callCount = 2 * maxPositionCount
+	for seed := range uint64(3) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			random, request := rand.New(rand.NewPCG(seed, 110)), f.enableChangeStream()
+			drawKey := func(index int) string {
+				if seed > 0 {
+					index = random.IntN(callCount)
+				}
+				return fmt.Sprintf("m%02d", index)
+			}
+			var expected, texts []string
+			for index := range 16 * callCount {
+				expected = append(expected, f.putValue(drawKey(index%callCount), fmt.Sprint(index, strings.Repeat("v", 32<<10))))
+			}
+			for index := range callCount {
+				require.NoError(t, f.native.SplitRegion(t.Context(), []byte(drawKey(index+1))))
+				if seed == 2 && index%2 == 0 { // This call finds the merged region.
+					require.NoError(t, f.native.MergeRegion(t.Context(), []byte("m")))
+				}
+				changes := f.readPartly(request, 2)
+				request, texts = newResumeRequest(nil, changes[len(changes)-1].token), append(texts, listTexts(changes)...)
+				if seed != 2 || index%2 != 0 {
+					require.NoError(t, f.native.MergeRegion(t.Context(), []byte("m")))
 				}
 			}
-			cancel()
-			require.NoError(t, f.native.MergeRegion(t.Context(), []byte("m")))
-		}
-	})
+			changes := f.readPartly(request, len(expected)-len(texts))
+			require.True(t, strings.Join(sortByRow(expected), "\n") == strings.Join(sortByRow(append(texts, listTexts(changes)...)), "\n"), "seed=%d: a change was skipped or repeated", seed)
+			require.Empty(t, f.readChanges(newResumeRequest(nil, changes[len(changes)-1].token)))
+		})
+	}
+}
+
+// Each key range of one region has its own position, from which its later changes must follow exactly once.
+func TestTokensOfManyPartsOfOneRegionResumeExactly(t *testing.T) {
+	for _, partCount := range []int{maxPositionCount + 1, maxTokenPositionCount, maxTokenPositionCount + 1} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			const versionCount = 5
+			random, request := rand.New(rand.NewPCG(uint64(partCount), 110)), f.enableChangeStream()
+			formatKey := func(part int) string { return fmt.Sprintf("m%02d", part) }
+			for index := range versionCount * partCount {
+				f.putValue(formatKey(index%partCount), fmt.Sprint(index, strings.Repeat("v", 8<<10)))
+			}
+			var expected, tokens []string
+			for part := range partCount {
+				request.Partition = encodePartition(client.Range{Start: []byte(formatKey(part)), End: []byte(formatKey(part + 1))})
+				changes, sentCount := f.readChanges(request), 1+random.IntN(versionCount-1)
+				expected, tokens = append(expected, listTexts(changes[sentCount:])...), append(tokens, changes[sentCount-1].token)
+			}
+			request = newResumeRequest(encodePartition(client.Range{Start: []byte(formatKey(0)), End: []byte(formatKey(partCount))}), tokens...)
+			responses, err := f.readResponses(request)
+			require.NoError(t, err)
+			require.Equal(t, partCount > maxTokenPositionCount, len(responses[len(responses)-1].GetCloseStream().NewPartitions) > 0)
+			changes := f.readChanges(request)
+			require.True(t, slices.Equal(expected, sortByRow(listTexts(changes))), "partCount=%d: a change was skipped or repeated", partCount)
+			for index := 0; partCount <= maxTokenPositionCount && index < len(changes); index += 1 + len(changes)/8 {
+				rest := f.readChanges(newResumeRequest(request.Partition, changes[index].token))
+				require.True(t, slices.Equal(sortByRow(listTexts(changes[index+1:])), sortByRow(listTexts(rest))), "partCount=%d, index=%d", partCount, index)
+			}
+		})
+	}
 }
