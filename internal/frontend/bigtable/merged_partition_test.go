@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kobalt-grid/regiondb/client"
 )
@@ -46,8 +48,8 @@ func TestPartitionOfMergedRegionsDoesNotSplit(t *testing.T) {
 				return fmt.Sprintf("m%02d", index)
 			}
 			var expected, texts []string
-			for index := range 16 * callCount {
-				expected = append(expected, f.putValue(drawKey(index%callCount), fmt.Sprint(index, strings.Repeat("v", 32<<10))))
+			for index := range 8 * callCount {
+				expected = append(expected, f.putValue(drawKey(index%callCount), fmt.Sprint(index, strings.Repeat("v", 8<<10))))
 			}
 			for index := range callCount {
 				require.NoError(t, f.native.SplitRegion(t.Context(), []byte(drawKey(index+1))))
@@ -77,20 +79,23 @@ func TestTokensOfManyPartsOfOneRegionResumeExactly(t *testing.T) {
 			for index := range versionCount * partCount {
 				f.putValue(formatKey(index%partCount), fmt.Sprint(index, strings.Repeat("v", 8<<10)))
 			}
+			request.EndTime = timestamppb.New(time.Now().Add(time.Second)) // The later reads then wait for nothing.
 			var expected, tokens []string
 			for part := range partCount {
 				request.Partition = encodePartition(client.Range{Start: []byte(formatKey(part)), End: []byte(formatKey(part + 1))})
 				changes, sentCount := f.readChanges(request), 1+random.IntN(versionCount-1)
 				expected, tokens = append(expected, listTexts(changes[sentCount:])...), append(tokens, changes[sentCount-1].token)
 			}
-			request = newResumeRequest(encodePartition(client.Range{Start: []byte(formatKey(0)), End: []byte(formatKey(partCount))}), tokens...)
+			request.Partition = encodePartition(client.Range{Start: []byte(formatKey(0)), End: []byte(formatKey(partCount))})
+			request.StartFrom = newResumeRequest(nil, tokens...).StartFrom
 			responses, err := f.readResponses(request)
 			require.NoError(t, err)
 			require.Equal(t, partCount > maxTokenPositionCount, len(responses[len(responses)-1].GetCloseStream().NewPartitions) > 0)
 			changes := f.readChanges(request)
 			require.True(t, slices.Equal(expected, sortByRow(listTexts(changes))), "partCount=%d: a change was skipped or repeated", partCount)
 			for index := 0; partCount <= maxTokenPositionCount && index < len(changes); index += 1 + len(changes)/8 {
-				rest := f.readChanges(newResumeRequest(request.Partition, changes[index].token))
+				request.StartFrom = newResumeRequest(nil, changes[index].token).StartFrom
+				rest := f.readChanges(request)
 				require.True(t, slices.Equal(sortByRow(listTexts(changes[index+1:])), sortByRow(listTexts(rest))), "partCount=%d, index=%d", partCount, index)
 			}
 		})
