@@ -42,6 +42,15 @@ func (e *extent) findOffset(position uint64) int64 {
 	return e.offset
 }
 
+// cutAtSeekPoint ends e at its first seek point from position on, and reports whether there is one.
+func (e *extent) cutAtSeekPoint(position uint64) bool {
+	index := slices.IndexFunc(e.seekPoints, func(point seekPoint) bool { return point.position >= position })
+	if index >= 0 {
+		e.span.End, e.endOffset = e.seekPoints[index].position, e.seekPoints[index].offset
+	}
+	return index >= 0
+}
+
 // logIndex is the synced extents of one log, in the order of their writing.
 // Extents may overlap and leave gaps.
 type logIndex []*extent

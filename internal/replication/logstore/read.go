@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
@@ -13,9 +14,9 @@ import (
 // maxChunkBytes bounds the result of a read, unless its first record is larger.
 const maxChunkBytes = 4 << 20
 
-// A store with little memory ends a chunk with the extent that reaches 1/minCachedChunkCount of its cache,
-// because each read holds several copies of its chunk.
-const minCachedChunkCount = 8
+// The buffer of a chunk has at most 1/minCachedChunkCount of the store's cache, unless that is below minChunkCapacity.
+// Each read holds six copies of its chunk, and a takeover runs about ten reads on each server.
+const minCachedChunkCount, minChunkCapacity = 12, 4 * seekPointBytes
 
 // extentReader reads extents through one reusable buffer.
 type extentReader struct {
@@ -25,6 +26,8 @@ type extentReader struct {
 	hasIOError bool
 	// acceptsRecent lets the store's recentBytes replace a read of the disk.
 	acceptsRecent bool
+	// endPosition, unless zero, ends the read of an extent at the first seek point from that position on.
+	endPosition uint64
 }
 
 // readChunk returns the verified records of a non-empty prefix of span. CodeCorrupt
@@ -33,17 +36,21 @@ func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
 	return s.readChunkInto(make([]byte, 0, s.getChunkCapacity(span)), incarnation, span)
 }
 
-func (s *Store) getChunkTarget() uint64 {
-	return uint64(min(s.chunks.capacityBytes/minCachedChunkCount+1, maxChunkBytes))
+// getMaxChunkCapacity returns a power of two, like the sizes of pooled buffers.
+func (s *Store) getMaxChunkCapacity() int {
+	return 1 << (bits.Len(uint(min(max(s.chunks.capacityBytes/minCachedChunkCount, minChunkCapacity), maxChunkBytes))) - 1)
 }
 
+// getChunkTarget leaves a quarter of the capacity for the entries up to the next seek point.
+func (s *Store) getChunkTarget() uint64 { return uint64(s.getMaxChunkCapacity()) * 3 / 4 }
+
 func (s *Store) getChunkCapacity(span Range) int {
-	return int(min(span.GetSize(), s.getChunkTarget()+maxExtentBytes))
+	return int(min(span.GetSize(), uint64(s.getMaxChunkCapacity())))
 }
 
 // readChunkInto is readChunk that appends to the empty buffer records.
 func (s *Store) readChunkInto(records []byte, incarnation uint64, span Range) ([]byte, error) {
-	reader := extentReader{store: s, buffer: bytesutil.AcquireBuffer(maxExtentBytes)}
+	reader := extentReader{store: s, buffer: bytesutil.AcquireBuffer(min(s.getMaxChunkCapacity(), maxExtentBytes)), endPosition: span.Start + s.getChunkTarget()}
 	defer func() { bytesutil.ReleaseBuffer(reader.buffer) }()
 	tried := map[*extent]bool{}
 	for uint64(len(records)) < min(span.GetSize(), s.getChunkTarget()) {
@@ -83,12 +90,13 @@ func CutRecords(records []byte, limitBytes int) []byte {
 }
 
 // appendRecords appends the verified records of source from position on, and
-// reports whether they reach its end. It updates source.isDamaged.
+// reports whether they reach its end, or endPosition. It updates source.isDamaged.
 func (r *extentReader) appendRecords(records []byte, source *extent, position uint64) (_ []byte, isComplete bool) {
 	s := r.store
 	s.mutex.Lock()
 	snapshot := *source
 	snapshot.offset = source.findOffset(position)
+	isCut := r.endPosition != 0 && snapshot.cutAtSeekPoint(r.endPosition)
 	isRecent := r.acceptsRecent && !source.isDamaged && s.recent.copyRange(&r.buffer, snapshot)
 	s.mutex.Unlock()
 	if isRecent {
@@ -107,7 +115,7 @@ func (r *extentReader) appendRecords(records []byte, source *extent, position ui
 	isComplete = next >= snapshot.span.End
 	s.mutex.Lock()
 	wasDamaged := source.isDamaged
-	if !isComplete || position == snapshot.span.Start {
+	if !isComplete || position == snapshot.span.Start && !isCut {
 		source.isDamaged = !isComplete
 	}
 	if !isComplete && s.activeFile == source.file {

@@ -18,6 +18,11 @@ import (
 // StandbyLifetime is how long a standby outlives its last update.
 const StandbyLifetime = 8 * time.Second
 
+// A standby whose feed has stopped is not promoted once it lags behind the others of its owner by more than
+// 1/lagDivisor of the holders' cache of chunks, or by maxLagBytes. Each such promotion would read the log by itself,
+// without a bound on their memory, whereas replays share one read.
+const lagDivisor, maxLagBytes = 4, 64 << 20
+
 // ErrNoStandby means that the region has no standby here, or one of another feed.
 var ErrNoStandby = errors.New("region has no standby")
 
@@ -31,6 +36,8 @@ type Standbys struct {
 
 	mutex   sync.Mutex
 	entries map[uint64]*standbyEntry
+	// latestPositions has the highest log position of an update, by the incarnation of an entry's owner.
+	latestPositions map[uint64]uint64
 }
 
 // standbyEntry belongs to the goroutine with lock. Its region and feedID never change.
@@ -47,7 +54,7 @@ type standbyEntry struct {
 
 // NewStandbys returns an empty set, which needs RunMaintenance.
 func (e *Engine) NewStandbys() *Standbys {
-	return &Standbys{engine: e, entries: map[uint64]*standbyEntry{}}
+	return &Standbys{engine: e, entries: map[uint64]*standbyEntry{}, latestPositions: map[uint64]uint64{}}
 }
 
 // ApplyUpdate applies an update of a Feed. After an error the feed has no standby.
@@ -81,8 +88,27 @@ func (s *Standbys) ApplyUpdate(ctx context.Context, update *pb.StandbyUpdate) er
 		return fmt.Errorf("update the standby of region %d: %w", update.RegionId, err)
 	}
 	entry.idleTime = 0
+	s.recordPosition(entry)
 	if len(entry.hotKeys) < keySampleCount {
 		entry.hotKeys = append(entry.hotKeys, update.HotKeys...)
+	}
+	return nil
+}
+
+// recordPosition returns by how many bytes of log entry lags behind the latest standby of its owner.
+func (s *Standbys) recordPosition(entry *standbyEntry) (lagBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	latestPosition := max(s.latestPositions[entry.route.Incarnation], entry.logPosition)
+	s.latestPositions[entry.route.Incarnation] = latestPosition
+	return int64(latestPosition - entry.logPosition)
+}
+
+// checkLag fails if the promotion of entry would read much more of a log than those of the other standbys.
+func (s *Standbys) checkLag(entry *standbyEntry, route *pb.Route, manifest *pb.Manifest) error {
+	lagBytes, limitBytes := s.recordPosition(entry), min(s.engine.memory.getShareBytes(ReplayCachePercent)/lagDivisor, maxLagBytes)
+	if lagBytes > limitBytes && len(ListInheritedLogs(manifest, route)) > 0 {
+		return fmt.Errorf("it lags by %d bytes of log, limit %d", lagBytes, limitBytes)
 	}
 	return nil
 }
@@ -138,7 +164,11 @@ func (s *Standbys) Promote(ctx context.Context, route *pb.Route, manifest *pb.Ma
 	}
 	s.removeEntry(entry)
 	entry.lock.releaseLock()
-	if err := entry.catchUp(ctx, route, manifest, resumeLog); err != nil {
+	err := s.checkLag(entry, route, manifest)
+	if err == nil {
+		err = entry.catchUp(ctx, route, manifest, resumeLog)
+	}
+	if err != nil {
 		entry.region.Close()
 		return nil, fmt.Errorf("promote the standby of region %d: %w", route.RegionId, err)
 	}
@@ -158,6 +188,7 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 		var warmings []func()
 		var request merge.Request
 		var overheadBytes int64
+		hasStandby := map[uint64]bool{}
 		s.visitEntries(ctx, func(entry *standbyEntry) {
 			entry.idleTime += tickInterval
 			if entry.idleTime > StandbyLifetime {
@@ -165,6 +196,7 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 				return
 			}
 			s.expireRequests(entry)
+			hasStandby[entry.route.Incarnation] = true
 			r, keys := entry.region, entry.hotKeys
 			overheadBytes += r.getOverheadBytes()
 			if entry.warmManifest != r.manifest {
@@ -176,6 +208,9 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 			entry.warmManifest, entry.hotKeys = r.manifest, nil
 		})
 		s.engine.memory.standbyOverhead.Store(overheadBytes)
+		s.mutex.Lock()
+		maps.DeleteFunc(s.latestPositions, func(incarnation, _ uint64) bool { return !hasStandby[incarnation] })
+		s.mutex.Unlock()
 		// No lock is held, so a promotion does not wait for these reads.
 		for _, warm := range warmings {
 			if ctx.Err() == nil {

@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, standbyMutants...) }
 
 var standbyMutants = []mutant{
 	{
+		"a standby far behind the others of its owner is not promoted",
+		"storage/region/standbys.go", "lagBytes > limitBytes &&", "false &&",
+		"storage/region", "StandbyFarBehindTheOthers",
+	},
+	{
 		"a usable standby stays when another server becomes the successor",
 		"server/standby_feeds.go", "case isUsable:", "case false:",
 		"coordinator", "StandbysStayUntilTheirRegionsAreFlushed",
