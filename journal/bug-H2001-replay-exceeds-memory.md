@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** All replays of a server share one bounded buffer, and wait while its write buffers are full. The holders filter for a whole group, in smaller chunks. The cache gives up the overhead. See [the decision](replay-admission.md), which has the runs.
 - **Rejected:** See the decision.
 - **Cost:** A log whose unflushed records exceed 20% of the engine's memory is read more than once. With thousands of regions the block cache is smaller, by 5 KiB for each region and standby. `ReadLogRequest` has a new field, which older holders ignore safely.
-- **Limit:** One region opens whole, and regions with an undecided tail are not counted. With 8,000 regions a server at 256 MiB, a takeover keeps to the memory but its last write took 43 s.
+- **Limit:** One region opens whole, and regions with an undecided tail are not counted. [H2820](bug-H2820-lagging-standbys-exceed-memory.md) and [H2821](bug-H2821-takeover-of-many-regions-waits-for-flushes.md) followed.
 - **Test:** `TestReplayGroupsKeepToTheirCapacityAndServeEveryRegion`, `TestReplaysWaitForMemoryAndContinueWhenItIsFreed`, `TestUndecidedRegionsDoNotBlockTheReplaysThatReplaceThem`, `TestCacheGivesUpTheOverheadOfRegionsAndStandbys`.

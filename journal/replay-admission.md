@@ -13,7 +13,7 @@ A region waits twice, and holds no memtable while it waits.
 
 No wait can be circular. Writes stop at 45%, and standbys give way to memtables, so flushes alone bring the sum below 60%. A flush needs none of this memory. A replay's own size is not part of its condition, so any region opens. Regions with an undecided tail cannot flush, and only a further replay replaces them, so they are not counted. While no flush can succeed, writes are refused too, and the limit is 120%: the memtables of three servers.
 
-A promotion of a standby takes neither step.
+A promotion of a standby takes neither step, unless [it lags](bug-H2820-lagging-standbys-exceed-memory.md).
 
 | Considered, not built | Why not |
 | --- | --- |
@@ -53,7 +53,7 @@ Four servers, three coordinators and the load shared four cores, or eight in the
 | 1,000 | 8,192 | 1,135 | 0.1 | 1,139 | 7.0 |
 | 8,000 | 8,192 | 1,817 | 0.8 | 1,732 | 12.5 |
 
-- **8,000 regions at 256 MiB miss the 30 s in a takeover.** All regions were open after 4.9 s. The rest was the 32,000 probes waiting on servers with 10,700 regions each, whose overhead alone is about the engine's memory. I did not profile it.
+- **8,000 regions at 256 MiB miss the 30 s in a takeover.** All regions were open after 4.9 s. The rest was the 32,000 probes waiting on servers with 10,700 regions each, whose overhead alone is about the engine's memory. [H2821](bug-H2821-takeover-of-many-regions-waits-for-flushes.md) has the cause and the fix.
 - The three takeovers with 8,000 regions and up to 1,024 MiB were run twice. The first time they took 60, 22.4 and 9.3 s, with peaks of 280, 465 and 852 MiB, and the count was short by 4,679 to 11,173 rows. The probe skipped the regions that it had not begun within a second; with that corrected, no row was missing.
 - At 8,192 MiB the load filled neither the memtables nor the cache, and every region had a standby. Full memtables at that size, a log of 2 GiB, a cold page cache and a real cgroup were not run.
 - With 1,000 regions at 256 MiB, a restart with a change retention took 3.3 s and 206 MiB, and the crash of two of five servers 6.0 s and 219 MiB. Undecided tails and the limit of 120% have only unit tests.

@@ -14,8 +14,12 @@ import (
 
 // The thresholds of the memtables, for memoryLedger.getMemtableBytes. Above flushPercent the
 // largest ones are flushed. From refusalPercent to memtablePercent the share of refused writes
-// rises from none to all; for the tables that write little, from there to writeBufferPercent.
+// rises from none to all; for the tables that write little, from starvedPercent to writeBufferPercent.
 const flushPercent, refusalPercent, memtablePercent = 20, 30, 40
+
+// A write whose request id is over starvationAge old is not refused below starvedPercent. Its client retries it
+// ever less often, so newer writes would take all the memory that flushes free. The light tables' refusals begin there.
+const starvationAge, starvedPercent = 2 * time.Second, 42
 
 // MaxManifestBytes is the size of its manifest from which a region refuses writes. That is half of
 // a transaction of the metastore, which the flushes and the takeovers that may follow must fit.
@@ -95,8 +99,8 @@ func (l *writeLoad) checkManifestSize() error {
 }
 
 // admitWrite refuses a write for lack of memory, or of disk space. A deletion needs space only in the log.
-// mutation is nil for the deletion of a range.
-func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation) error {
+// mutation is nil for the deletion of a range. age is that of the request id, or zero.
+func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation, age time.Duration) error {
 	if err := l.engine.logSpaceError.Load(); err != nil {
 		return *err
 	}
@@ -107,7 +111,7 @@ func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation) error {
 		(slices.ContainsFunc(mutation.Operations, addsCell) || slices.ContainsFunc(mutation.ElseOperations, addsCell)) {
 		return err
 	}
-	if set.active.chargedBytes >= memtable.MaxBytes || l.shouldRefuseWrite() {
+	if set.active.chargedBytes >= memtable.MaxBytes || l.shouldRefuseWrite(age) {
 		l.engine.recordMemoryRefusal()
 		return fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", l.regionID, ErrOverloaded)
 	}
@@ -172,12 +176,15 @@ func (e *Engine) classifyTables(regions []*Region) {
 // shouldRefuseWrite applies back-pressure, at random so that it rises smoothly. It
 // reaches a light table only when every write of the heavy ones is refused, and not
 // because their last one was large.
-func (l *writeLoad) shouldRefuseWrite() bool {
+func (l *writeLoad) shouldRefuseWrite(age time.Duration) bool {
 	e := l.engine
 	startBytes, endBytes := e.memory.getMemtableBytes(refusalPercent), e.memory.getMemtableBytes(memtablePercent)
 	if l.isLight.Load() {
 		overshootBytes := e.largestRecordBytes.Load()
-		startBytes, endBytes = endBytes+overshootBytes, e.memory.getMemtableBytes(writeBufferPercent)+overshootBytes
+		startBytes, endBytes = e.memory.getMemtableBytes(starvedPercent)+overshootBytes, e.memory.getMemtableBytes(writeBufferPercent)+overshootBytes
+	} else if age > starvationAge {
+		startBytes = e.memory.getMemtableBytes(starvedPercent)
+		endBytes = startBytes
 	}
 	usedBytes := e.memory.sumWriteBytes()
 	return usedBytes > startBytes && rand.Int64N(endBytes-startBytes+1) < usedBytes-startBytes

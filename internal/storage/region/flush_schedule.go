@@ -14,6 +14,10 @@ const (
 	duePriority = 1 << 40
 	// Between ticks, the flushes are planned again after one in regionsPerPlannedFlush regions has flushed.
 	regionsPerPlannedFlush = 32
+	// While all new writes are refused, smallFlushSlotFactor times as many flushes run, if none exceeds smallFlushBytes.
+	// Such a flush mostly waits for syncs and for its commit. Its file takes memory too, so a region with
+	// smallFlushFileCount unmerged files gets no such slot, unless it must flush the records of an earlier owner.
+	smallFlushSlotFactor, smallFlushBytes, smallFlushFileCount = 4, 128 << 10, 2
 	// A memtable whose cells can expire is flushed once it has had no write for their TTL,
 	// within these bounds. Only a file's expired cells are reclaimed.
 	minIdleFlushDelay, maxIdleFlushDelay = 15 * time.Second, 5 * time.Minute
@@ -78,7 +82,7 @@ func (s *scheduler) planFlushes(regions []*Region) {
 // memtables until the rest fit their budget.
 func (s *scheduler) startFlushes() {
 	engine, queue := s.engine, &s.queues[flushJob]
-	for queue.Len() > 0 && s.runningCounts[flushJob] < engine.getSlotCount(coresPerFlush, minFlushSlotCount) {
+	for queue.Len() > 0 && s.hasFlushSlot(queue.regions[0]) {
 		if queue.getEntry(queue.regions[0]).priority < duePriority && s.getExcessBytes() < 0 {
 			return
 		}
@@ -95,6 +99,23 @@ func (s *scheduler) startFlushes() {
 			})
 		}
 	}
+}
+
+// hasFlushSlot reports whether a flush of next may run beside the running ones.
+func (s *scheduler) hasFlushSlot(next *Region) bool {
+	memory, slotCount := &s.engine.memory, s.engine.getSlotCount(coresPerFlush, minFlushSlotCount)
+	if s.runningCounts[flushJob] < slotCount {
+		return true
+	}
+	if s.runningCounts[flushJob] >= smallFlushSlotFactor*slotCount || memory.memtables.Load() <= memory.getMemtableBytes(memtablePercent) {
+		return false
+	}
+	state := next.getBufferState()
+	largestBytes := state.activeBytes + state.frozenBytes
+	for _, sizeBytes := range s.flushes.runningBytes {
+		largestBytes = max(largestBytes, sizeBytes)
+	}
+	return largestBytes <= smallFlushBytes && (state.hasInheritedLogs || next.compactor.getLastPlan().unmergedFileCount < smallFlushFileCount)
 }
 
 // finishFlush plans again if the queue may lack a flush that writes are waiting for.

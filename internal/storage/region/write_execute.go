@@ -2,6 +2,7 @@ package region
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
@@ -39,6 +40,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	if now.ClusterTime == 0 {
 		return pendingReply{}, fmt.Errorf("write to region %d: %w", r.id, errNoClusterTime)
 	}
+	var age time.Duration
 	if !id.IsZero() {
 		window := r.engine.selectRequestWindow(r.engine.memory.requestIDs.Load())
 		request := dedup.Request{ID: id, Key: executed.key, IsGenerated: executed.hasGeneratedID, IsSequential: executed.hasSequentialID}
@@ -50,10 +52,10 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 			r.counters.duplicateWriteCount.Add(1)
 			return pendingReply{done: executed.done, result: found.Result}, nil
 		}
-		id = found.StoredID
+		id, age = found.StoredID, time.Duration(now.ClusterTime-id.GetIssueTime())*time.Microsecond
 	}
 	set := r.sources.Load()
-	if err := r.writeLoad.admitWrite(set, executed.mutation); err != nil {
+	if err := r.writeLoad.admitWrite(set, executed.mutation, age); err != nil {
 		return pendingReply{}, err
 	}
 	built := &scratch.record
