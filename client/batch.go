@@ -80,7 +80,9 @@ func (t *Table) newBatch(ctx context.Context, method rpc.Method) batch {
 	if method == rpc.MethodMutateBatch {
 		window = rpc.WindowWriteBatch
 	}
-	return batch{operation: operation{table: t, ctx: ctx, progress: &bulkProgress{window: window}}, method: method, callerContext: ctx}
+	progress := &bulkProgress{window: window}
+	progress.hasBegun.Store(findBulkProgress(ctx, method).isBegun())
+	return batch{operation: operation{table: t, ctx: ctx, progress: progress}, method: method, callerContext: ctx}
 }
 
 func (b *batch) releaseBatch() {

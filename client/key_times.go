@@ -42,6 +42,8 @@ type keyTimeScan struct {
 	options ScanOptions
 	values  []schema.Value
 	yield   func(Row, error) bool
+	// hasBegun is set once ranges have been read.
+	hasBegun bool
 }
 
 // scanRanges is MultiScan, but reads a single range with Scan, which fetches several regions at once.
@@ -59,6 +61,10 @@ func (s *keyTimeScan) yieldRanges(ctx context.Context, ranges []Range) (mayConti
 	options := s.options
 	for len(ranges) > 0 {
 		var rest []Range
+		if s.hasBegun {
+			ctx = continueBulkRead(ctx)
+		}
+		s.hasBegun = true
 		for found, err := range s.scanRanges(ctx, ranges, options) {
 			fits := false
 			if err == nil {

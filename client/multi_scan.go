@@ -39,10 +39,15 @@ func (t *Table) MultiScan(ctx context.Context, ranges []Range, options ScanOptio
 			yield(RangeRow{}, err)
 			return
 		}
-		index := 0
+		index, ctx := 0, ctx
 		yieldRow := func(stored Row, err error) bool { return yield(RangeRow{stored, index, scan.bufferedBytes}, err) }
 		for ; index < len(ranges); index++ {
-			if !ranges[index].IsEmpty() && !scan.yieldRange(ctx, index, yieldRow) {
+			if ranges[index].IsEmpty() {
+				continue
+			}
+			first, cursor := scan.fetchFirstPage(ctx, index)
+			ctx = continueBulkRead(ctx)
+			if !cursor.yieldPages(ctx, &first, scan.consumer, yieldRow) {
 				return
 			}
 		}
@@ -90,8 +95,8 @@ func (s *multiScan) prepareEntries() error {
 	return nil
 }
 
-// yieldRange yields the rows of the range at index, and reports whether the scan may continue.
-func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, error) bool) bool {
+// fetchFirstPage returns the first page of the range at index, and the cursor after it.
+func (s *multiScan) fetchFirstPage(ctx context.Context, index int) (scanPage, scanCursor) {
 	entry, cursor := &s.entries[index], s.newCursor(s.ranges[index])
 	if !entry.isDone {
 		s.bufferedBytes += s.table.sendBatch(ctx, rpc.MethodMultiScan, s.entries[index:], maxMultiScanBytes-s.bufferedBytes,
@@ -113,5 +118,5 @@ func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, e
 		first = cursor.fetchPage(ctx) // The pages of later ranges have reached maxMultiScanBytes.
 	}
 	s.identity = cursor.identity
-	return cursor.yieldPages(ctx, &first, s.consumer, yield)
+	return first, cursor
 }

@@ -29,10 +29,25 @@ type bulkProgress struct {
 
 type bulkProgressKey struct{}
 
-// beginBulkRead makes the requests of the returned context one operation.
+// beginBulkRead makes the requests of the returned context one operation, unless they are a part of one that has begun.
 func beginBulkRead(ctx context.Context) context.Context {
+	if findBulkProgress(ctx, rpc.MethodCompactScan).isBegun() {
+		return ctx
+	}
 	return context.WithValue(ctx, bulkProgressKey{}, &bulkProgress{window: rpc.WindowScan, outcome: make(chan struct{})})
 }
+
+// continueBulkRead makes the scans and batches of the returned context further parts of a read that has had a result.
+func continueBulkRead(ctx context.Context) context.Context {
+	if findBulkProgress(ctx, rpc.MethodCompactScan).isBegun() {
+		return ctx
+	}
+	progress := &bulkProgress{window: rpc.WindowScan}
+	progress.recordOutcome(nil)
+	return context.WithValue(ctx, bulkProgressKey{}, progress)
+}
+
+func (extensions) ContinueRead(ctx context.Context) context.Context { return continueBulkRead(ctx) }
 
 // findBulkProgress returns nil for a request that is an operation by itself.
 func findBulkProgress(ctx context.Context, method rpc.Method) *bulkProgress {

@@ -85,7 +85,7 @@ With the client's windows, the loop's complete runs were better than the run of 
 
 Google's clients queue without limit, retry `Unavailable`, and gRPC's timeout counts from the gateway's read. A stream limit would only move that queue. So a lasting overload refuses reads at their headers, with `ResourceExhausted` (dfcf4b62). There are two signals:
 
-- A connection that is read without a pause sends a ping, whose acknowledgment waits behind the requests. Reads are shed once that has taken half of their timeout; the table below was measured with [a quarter](bug-B982-burst-of-reads-is-shed.md).
+- A connection that is read without a pause sends a ping, whose acknowledgment waits behind the requests. Reads are shed once it and the previous one have taken [90% of their timeout](bug-B2006-running-scan-of-ranges-is-shed.md); the table below was measured with [a quarter](bug-B982-burst-of-reads-is-shed.md).
 - With many connections or slow servers, calls accumulate instead. Once 9,000 stay in progress while 20,000 succeed, reads are shed from 1,000 calls for a second. A stall completes no calls, so its callers still get `Unavailable`. A fixed limit of 1,000 failed a closed loop of 4,096 callers.
 
 Google's Go client costs more than the gateway, so `gateway_frames` sends frames itself. The rows with `grpc.Server` are from a saturated machine, and the others are single runs on an idle one, with [the removed transport](gateway-speed.md#calls-that-run-to-completion).

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -59,11 +60,12 @@ func (r *reader) appendReadBatch(reply, payload []byte, method readMethod) ([]by
 	return reply, err
 }
 
-// appendReadOutcome fails, and leaves reply unchanged, if the read would block or lacks memory.
+// appendReadOutcome fails, and leaves reply unchanged, if the read would block, lacks memory or is shed.
+// The client takes any outcome for the beginning of its read, so a batch is shed as a whole.
 func (r *reader) appendReadOutcome(reply, entry []byte, method readMethod) ([]byte, error) {
 	extended, mark := clientrpc.BeginOutcome(reply)
 	extended, err := r.callMethod(method, extended, entry)
-	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, admission.ErrExhausted) {
+	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, admission.ErrExhausted) || rpc.IsShed(err) {
 		return reply, err
 	}
 	return clientrpc.EndOutcome(extended, mark, err), nil
@@ -78,9 +80,15 @@ func (r *reader) appendConcurrentReads(reply []byte, from caller, entries [][]by
 	if err := r.memory.Charge(windowBytes); err != nil {
 		return reply, entries, err
 	}
-	outcomes := r.server.readSmallEntries(from, entries[:readCount], method)
+	from.terms.HasBegun = from.terms.HasBegun || len(reply) > 0
+	outcomes, isShed := r.server.readSmallEntries(from, entries[:readCount], method)
+	if isShed {
+		r.memory.Uncharge(windowBytes)
+		return reply, entries, rpc.ErrShed
+	}
 	nonBlockingCaller := r.from
 	r.from = from
+	r.from.terms.HasBegun = true
 	for index := 0; index < readCount && len(reply) <= clientrpc.MaxBatchReplyBytes && err == nil; index++ {
 		if outcome := outcomes[index]; outcome != nil {
 			reply, windowBytes = append(reply, outcome...), windowBytes-len(outcome)
@@ -95,18 +103,18 @@ func (r *reader) appendConcurrentReads(reply []byte, from caller, entries [][]by
 	return reply, entries[readCount:], err
 }
 
-// readSmallEntries returns the outcomes of entries, with nil for a large one.
-func (s *Server) readSmallEntries(from caller, entries [][]byte, method readMethod) [][]byte {
-	outcomes := make([][]byte, len(entries))
+// readSmallEntries returns the outcomes of entries, with nil for a large or shed one. isShed is set if all are shed.
+func (s *Server) readSmallEntries(from caller, entries [][]byte, method readMethod) (outcomes [][]byte, isShed bool) {
+	outcomes, errs := make([][]byte, len(entries)), make([]error, len(entries))
 	var reads sync.WaitGroup
 	for index, entry := range entries {
 		reads.Go(func() {
 			r := readerPool.Get().(*reader)
 			defer readerPool.Put(r)
 			r.server, r.from, r.memory = s, from, admission.NewAllowance(concurrentReadBytes)
-			outcomes[index], _ = r.appendReadOutcome(nil, entry, method)
+			outcomes[index], errs[index] = r.appendReadOutcome(nil, entry, method)
 		})
 	}
 	reads.Wait()
-	return outcomes
+	return outcomes, !slices.ContainsFunc(errs, func(err error) bool { return !rpc.IsShed(err) })
 }

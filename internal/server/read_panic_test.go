@@ -14,7 +14,7 @@ import (
 
 func TestPanicFailsOnlyItsReadWithAnErrorThatIsNotRetried(t *testing.T) {
 	s := &Server{logger: slog.New(slog.DiscardHandler), config: Config{Record: &pb.Server{Name: "server-1"}}}
-	outcomes := s.readSmallEntries(caller{account: &usage.Account{}}, [][]byte{{1}, {}}, func(_ *reader, reply, payload []byte) ([]byte, error) {
+	outcomes, _ := s.readSmallEntries(caller{account: &usage.Account{}}, [][]byte{{1}, {}}, func(_ *reader, reply, payload []byte) ([]byte, error) {
 		return append(reply, payload[0]), nil
 	})
 	for index, expectedCode := range []rpc.Code{rpc.CodeOK, rpc.CodeInvalid} {

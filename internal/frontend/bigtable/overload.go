@@ -26,8 +26,8 @@ const (
 	// lacks, reads are shed for sheddingDuration, from maxSheddingCallCount calls.
 	fullCallCount, minTurnoverCount        = maxCallCount * 9 / 10, 2 * maxCallCount
 	maxSheddingCallCount, sheddingDuration = 1000, 5 * time.Second
-	// They are also shed after half of their timeout in the socket, and once that has happened, after maxSheddingDelay.
-	maxSheddingDelay = 250 * time.Millisecond
+	// They are also shed if they may have spent latePercent of their timeout in the socket, and once that has happened, after maxSheddingDelay.
+	latePercent, maxSheddingDelay = 90, 250 * time.Millisecond
 	// overloadMemory is how long a full gateway or a late read counts as evidence of overload.
 	overloadMemory = 2 * time.Second
 	// writeSheddingDelay is the time in which shedding reads may end the overload.
@@ -75,9 +75,11 @@ type shedder struct {
 
 // load is what a call finds at its arrival.
 type load struct {
-	callCount, turnoverCount int64
-	readDelay, timeout       time.Duration
+	callCount, turnoverCount             int64
+	readDelay, earlierReadDelay, timeout time.Duration
 }
+
+func (l load) isLate() bool { return l.readDelay+l.earlierReadDelay > l.timeout/100*latePercent }
 
 // checkCall is a pingconn.CheckCall. An attempt with a cookie has begun, and passes.
 func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
@@ -93,7 +95,7 @@ func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
 		return nil
 	}
 	// A handler can outlast its stream.
-	current := load{max(call.OpenCallCount, s.callCount.Load()), s.turnoverCount.Load(), call.ReadDelay, cmp.Or(call.Timeout, client.DefaultTimeout)}
+	current := load{max(call.OpenCallCount, s.callCount.Load()), s.turnoverCount.Load(), call.ReadDelay, call.EarlierReadDelay, cmp.Or(call.Timeout, client.DefaultTimeout)}
 	var refusal refusal
 	switch isShed := s.shouldShed(current, isRead); {
 	case isShed && isRead:
@@ -111,7 +113,7 @@ func (s *Server) checkCall(call pingconn.Call) pingconn.Refusal {
 
 // shouldShed considers a write only once the overload has lasted for writeSheddingDelay. It needs evidence of its own from then on.
 func (c *overloadControl) shouldShed(current load, isRead bool) bool {
-	if current.callCount < maxSheddingCallCount && current.readDelay <= min(current.timeout/2, maxSheddingDelay) {
+	if current.callCount < maxSheddingCallCount && current.readDelay <= maxSheddingDelay && !current.isLate() {
 		return false
 	}
 	c.mutex.Lock()
@@ -128,7 +130,7 @@ func (c *overloadControl) shouldShed(current load, isRead bool) bool {
 }
 
 func (s *shedder) shouldShed(current load, now time.Time) bool {
-	if current.readDelay > current.timeout/2 || current.readDelay > maxSheddingDelay && now.Before(s.lateEnd) {
+	if current.isLate() || current.readDelay > maxSheddingDelay && now.Before(s.lateEnd) {
 		s.lateEnd = now.Add(overloadMemory)
 		return true
 	}

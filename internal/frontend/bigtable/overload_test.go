@@ -59,11 +59,17 @@ func TestUnreadRepliesOfOneCallerRefuseNoOtherCall(t *testing.T) {
 	})
 }
 
-func TestReadIsShedAfterHalfOfItsTimeoutInTheSocket(t *testing.T) {
+func TestBurstIsShedOnlyIfItNeedsNearlyItsTimeout(t *testing.T) {
+	var control overloadControl
+	require.False(t, control.shouldShed(load{readDelay: 1700 * time.Millisecond, earlierReadDelay: 100 * time.Millisecond, timeout: 2 * time.Second}, true))
+	require.True(t, control.shouldShed(load{readDelay: 1700 * time.Millisecond, earlierReadDelay: 200 * time.Millisecond, timeout: 2 * time.Second}, true))
+}
+
+func TestReadBehindALastingBacklogIsShedAfterHalfOfItsTimeoutInTheSocket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var control overloadControl
 		shouldShed := func(readDelay time.Duration) bool {
-			return control.shouldShed(load{readDelay: readDelay, timeout: 2 * time.Second}, true)
+			return control.shouldShed(load{readDelay: readDelay, earlierReadDelay: 800 * time.Millisecond, timeout: 2 * time.Second}, true)
 		}
 		require.False(t, shouldShed(time.Second))
 		require.True(t, shouldShed(time.Second+1))

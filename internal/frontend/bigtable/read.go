@@ -98,7 +98,9 @@ func (r *rowReader) readRanges(ctx context.Context, ranges []client.Range) error
 	}
 	for len(ranges) > 0 && r.countRemainingRows() > 0 {
 		readCount, err := r.readFirstRanges(ctx, ranges)
-		ranges = ranges[readCount:]
+		if ranges = ranges[readCount:]; len(ranges) > 0 && (readCount > 0 || len(r.lastKey) > 0) {
+			ctx = extension.ContinueRead(ctx)
+		}
 		switch {
 		case errors.Is(err, errPaused):
 			if err := r.waitForCaller(ctx); err != nil {
@@ -217,6 +219,7 @@ func (r *rowReader) scanRange(ctx context.Context, keys *client.Range) error {
 		if err != nil || rowCount < options.Limit {
 			return err
 		}
+		ctx = extension.ContinueRead(ctx)
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ type readBacklog struct {
 	probed    <-chan struct{}
 	probeTime time.Time
 	delay     time.Duration
+	// earlierDelay is how long the previous probe took, unless a read has waited since.
+	earlierDelay time.Duration
 }
 
 func (c *Conn) recordRead(hasWaited bool) {
@@ -28,7 +30,7 @@ func (c *Conn) probeBacklog() {
 	b := &c.backlog
 	select {
 	case <-b.probed:
-		b.streamCount, b.probed, b.delay = 0, nil, 0
+		b.streamCount, b.probed, b.delay, b.earlierDelay = 0, nil, 0, time.Since(b.probeTime)
 	default:
 	}
 	if b.probed != nil {

@@ -152,6 +152,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		}
 		var length int
 		length, c.readErr = c.readFrames(buffer)
+		c.filter.earlierReadDelay = c.backlog.earlierDelay
 		c.filter.filterFrames(buffer[:length], c.backlog.delay)
 	}
 	return c.filter.filtered.Read(buffer)

@@ -63,6 +63,8 @@ type Call struct {
 	HasCookie bool
 	// Timeout is zero without a deadline. ReadDelay is a lower bound of the time for which the call has waited to be read.
 	Timeout, ReadDelay time.Duration
+	// EarlierReadDelay is how much longer than ReadDelay the call may have waited.
+	EarlierReadDelay time.Duration
 	// OpenCallCount counts the server's other calls that have no status yet.
 	OpenCallCount int64
 	// Unsent has the replies that wait for their callers.
@@ -71,6 +73,9 @@ type Call struct {
 
 // callFilter passes the received bytes on unchanged, except for the HEADERS frames of refused calls.
 type callFilter struct {
+	// earlierReadDelay is that of the calls in the next received bytes.
+	earlierReadDelay time.Duration
+
 	openCalls
 	// refusedCalls maps the stream of a carrier to its []refusedCall, until gRPC resets it.
 	refusedCalls sync.Map
@@ -164,7 +169,7 @@ func (f *callFilter) tryRefuseCall(frame []byte, readDelay time.Duration) bool {
 	if f.decoder == nil {
 		return false
 	}
-	f.call = Call{ReadDelay: readDelay, OpenCallCount: f.totalCount.Load(), Unsent: f.getUnsentBytes()}
+	f.call = Call{ReadDelay: readDelay, EarlierReadDelay: f.earlierReadDelay, OpenCallCount: f.totalCount.Load(), Unsent: f.getUnsentBytes()}
 	if _, err := f.decoder.Write(block); err != nil || isComplete && f.decoder.Close() != nil {
 		f.decoder = nil
 		return false
