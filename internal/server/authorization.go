@@ -71,7 +71,7 @@ func (s *Server) authorizeCall(call *rpc.Call) error {
 		}
 	}
 	if usesTable && call.GetTerms().IsDelayed {
-		s.saturation.recordWait(rpc.MinReportedDelay)
+		s.saturation.newRequests.recordWait(rpc.MinReportedDelay)
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ type caller struct {
 	// terms are set with queueTime, from which their timeout counts. limiterDelay is the wait for a limiter.
 	terms        rpc.Terms
 	limiterDelay time.Duration
+	// clientDelay is a lower bound of the wait in the client's window.
+	clientDelay time.Duration
 	// batchSlot is nil unless the request has held a slot of the batch limiter.
 	batchSlot *batchSlot
 	// route is that of the last region that admitted the request.
@@ -57,7 +59,7 @@ type clientConnection struct {
 
 func (s *Server) newCaller(call *rpc.Call) caller {
 	connection := s.getConnection(call)
-	return caller{identity: call.GetIdentity(), account: connection.account, connection: connection}
+	return caller{identity: call.GetIdentity(), account: connection.account, connection: connection, clientDelay: call.GetTerms().GetMinDelay()}
 }
 
 // getConnection names a client by its certificate, or without TLS by its host.

@@ -28,7 +28,7 @@ func newMetrics(server *Server) *requestMetrics {
 	registry, latencies := metrics.NewRegistry(server.sampleComponents), map[string]*metrics.LatencyHistogram{}
 	for _, operation := range []string{"get", "short_scan", "scan", "write"} {
 		latencies[operation] = metrics.NewLatencyHistogram("request_duration_seconds",
-			"Time that a get, scan page or row write takes in the server, with its wait in the queue, whether or not it succeeds.",
+			"Time that a get, scan page or row write takes in the server, with its wait in the queue, whether or not it succeeds. A long wait in the client adds up to 0.2 s.",
 			metrics.Label{Name: "operation", Value: operation})
 		registry.MustRegister(latencies[operation])
 	}
@@ -55,7 +55,7 @@ func newMetrics(server *Server) *requestMetrics {
 // with err. It omits an attempt that starts again from the queue or with more memory.
 func (c *caller) observeLatency(latency *metrics.LatencyHistogram, startTime time.Time, err error) {
 	if err == nil || !errors.Is(err, region.ErrWouldBlock) && !errors.Is(err, admission.ErrExhausted) {
-		latency.ObserveLatency(time.Since(cmp.Or(c.queueTime, startTime)))
+		latency.ObserveLatency(c.clientDelay + time.Since(cmp.Or(c.queueTime, startTime)))
 	}
 }
 

@@ -68,8 +68,10 @@ func (s *Server) acquireSlot(limiter *processors.Limiter, from *caller) error {
 	}
 	err := limiter.AcquireInTime(from.ctx, terms, from.account, from.terms.IsDelayed, from.connection)
 	from.limiterDelay += time.Since(start)
-	if !terms.HasBegun {
-		s.saturation.recordWait(time.Since(start))
+	if terms.HasBegun {
+		s.saturation.begunRequests.recordWait(time.Since(start))
+	} else {
+		s.saturation.newRequests.recordWait(time.Since(start))
 	}
 	if err != nil {
 		s.countRefusal()

@@ -20,7 +20,12 @@ const (
 // saturationMeter follows the requests that wait in a queue of the server or of a client. It is safe for concurrent use.
 type saturationMeter struct {
 	refusalCount atomic.Uint64
+	// The pages of begun scans go first, so in one mean their short waits would hide those of new requests.
+	newRequests, begunRequests waitMeter
+}
 
+// waitMeter averages waits by interval.
+type waitMeter struct {
 	mutex sync.Mutex
 	// current began at startTime, and previous an interval earlier.
 	startTime         time.Time
@@ -32,7 +37,7 @@ type waitSum struct {
 	count    int
 }
 
-func (m *saturationMeter) rotateLocked() {
+func (m *waitMeter) rotateLocked() {
 	if elapsed := time.Since(m.startTime); elapsed >= 2*saturationInterval {
 		m.startTime, m.previous, m.current = time.Now(), waitSum{}, waitSum{}
 	} else if elapsed >= saturationInterval {
@@ -40,7 +45,7 @@ func (m *saturationMeter) rotateLocked() {
 	}
 }
 
-func (m *saturationMeter) recordWait(duration time.Duration) {
+func (m *waitMeter) recordWait(duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.rotateLocked()
@@ -49,7 +54,7 @@ func (m *saturationMeter) recordWait(duration time.Duration) {
 }
 
 // getQueueDelay returns the mean wait of the last complete interval.
-func (m *saturationMeter) getQueueDelay() time.Duration {
+func (m *waitMeter) getQueueDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.rotateLocked()
@@ -60,13 +65,13 @@ func (m *saturationMeter) getQueueDelay() time.Duration {
 func (s *Server) countRefusal() {
 	s.metrics.refusals.Inc()
 	s.saturation.refusalCount.Add(1)
-	s.saturation.recordWait(rpc.MinReportedDelay)
+	s.saturation.newRequests.recordWait(rpc.MinReportedDelay)
 }
 
 // getSaturationReport tells the balancer and the status how close the server is to its capacity.
 func (s *Server) getSaturationReport() *pb.SaturationReport {
 	// Thousands of clients each have too few calls in the sockets to notice a backlog.
-	queueDelay := max(s.saturation.getQueueDelay(), s.clientServer.GetReadDelay())
+	queueDelay := max(s.saturation.newRequests.getQueueDelay(), s.saturation.begunRequests.getQueueDelay(), s.clientServer.GetReadDelay())
 	report := &pb.SaturationReport{
 		UptimeMicroseconds:     clock.GetUptime().Microseconds(),
 		QueueDelayMicroseconds: uint64(queueDelay.Microseconds()),

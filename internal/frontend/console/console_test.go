@@ -28,7 +28,7 @@ func (fakeCluster) CallAdmin(context.Context, *pb.AdminRequest) (*pb.AdminRespon
 		Status: &pb.ClusterStatus{
 			Leader: "coordinator",
 			Servers: []*pb.ServerStatus{
-				{Server: &pb.Server{Name: "left", Live: true}, DiskFreeBytes: 1 << 30, DiskCapacityBytes: 100 << 30},
+				{Server: &pb.Server{Name: "left", Live: true}, IsOverloaded: true, DiskFreeBytes: 1 << 30, DiskCapacityBytes: 100 << 30},
 				{Server: &pb.Server{Name: "right"}, DownMicroseconds: 1e6},
 			},
 			HotKeys:    []*pb.HotKey{{Table: "billing", Key: []byte("invoice-7" + markupKey), Server: "left", RequestRate: 900}},

@@ -27,9 +27,19 @@ type Terms struct {
 
 // AfterWait returns the terms of a call that has waited for a Window.
 func (t Terms) AfterWait(duration time.Duration) Terms {
-	t.IsDelayed = t.IsDelayed || duration >= min(MinReportedDelay, t.Timeout/8)
+	t.IsDelayed = t.IsDelayed || duration >= t.getDelayThreshold()
 	t.Timeout -= duration
 	return t
+}
+
+func (t Terms) getDelayThreshold() time.Duration { return min(MinReportedDelay, t.Timeout/8) }
+
+// GetMinDelay returns a lower bound of the call's wait for a Window.
+func (t Terms) GetMinDelay() time.Duration {
+	if !t.IsDelayed {
+		return 0
+	}
+	return t.getDelayThreshold()
 }
 
 func (t Terms) encodeField() uint32 {
