@@ -204,7 +204,16 @@ func (c *Client) ListTables(ctx context.Context) ([]TableInfo, error) {
 	return c.listTables(ctx, &pb.ListTablesRequest{})
 }
 
+func (extensions) ListLastKnownTables(c *Client, ctx context.Context) ([]TableInfo, error) { //nolint:revive // The first parameter is the receiver.
+	return c.listTables(ctx, &pb.ListTablesRequest{AcceptsLastKnown: true, KnowsServers: true})
+}
+
 func (c *Client) listTables(ctx context.Context, request *pb.ListTablesRequest) ([]TableInfo, error) {
+	if request.KnowsServers && len(c.router.cache.Load().servers) == 0 { // Only a server with a region can answer alone, and no seed may have one.
+		if _, err := c.Table(clientrpc.SystemTableName).findRoute(ctx, nil); err != nil {
+			return nil, fmt.Errorf("list tables: %w", err)
+		}
+	}
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	var response *pb.ListTablesResponse
@@ -237,11 +246,6 @@ func (t *Table) Describe(ctx context.Context) (TableInfo, error) {
 // DescribeLastKnown is [Table.Describe] that, like reads and writes, also works while the
 // coordinators are late or have no majority. It may then miss the latest changes.
 func (t *Table) DescribeLastKnown(ctx context.Context) (TableInfo, error) {
-	if len(t.client.router.cache.Load().servers) == 0 { // Only a server with a region can answer alone, and no seed may have one.
-		if _, err := t.client.Table(clientrpc.SystemTableName).findRoute(ctx, nil); err != nil {
-			return TableInfo{}, fmt.Errorf("list tables: %w", err)
-		}
-	}
 	return t.describeTable(ctx, &pb.ListTablesRequest{LastKnownTable: t.name, KnowsServers: true})
 }
 

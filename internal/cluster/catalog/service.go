@@ -143,12 +143,12 @@ func (s *Service) listTables(ctx context.Context, request *pb.ListTablesRequest)
 	})}, nil
 }
 
-// selectListedSnapshot returns the current snapshot. For a table that the caller may read, a leased
-// one suffices if the coordinators are late. A server without one sends the caller to another, if that knows any.
+// selectListedSnapshot returns the current snapshot. For a table that the caller may read, or with accepts_last_known,
+// a leased one suffices if the coordinators are late. A server without one sends the caller to another, if that knows any.
 func (s *Service) selectListedSnapshot(ctx context.Context, request *pb.ListTablesRequest) (*Snapshot, error) {
 	hasTable := func(snapshot *Snapshot) bool {
 		table := snapshot.GetTableByName(request.GetLastKnownTable())
-		return isReady(table) && s.checkReadRight(ctx, table) == nil
+		return request.GetAcceptsLastKnown() || isReady(table) && s.checkReadRight(ctx, table) == nil
 	}
 	if !hasTable(s.config.Replica.GetSnapshot()) {
 		return s.getCurrentSnapshot(ctx)

@@ -3,6 +3,7 @@ package bigtable
 import (
 	"context"
 	"fmt"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,21 @@ func TestChangeStreamAndDropRowRangeNeedNoCoordinator(t *testing.T) {
 		require.NoError(t, f.readUntilNow(request))
 		require.NoError(t, getError(f.admin.DropRowRange(t.Context(), parseMessage[adminpb.DropRowRangeRequest](`name: %q row_key_prefix: "k"`, tableName))))
 		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestInitialPartitionsNeedNoCoordinator(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.enableChangeStream()
+		expected, err := f.listPartitions(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, len(expected), 1)
+		f.killCoordinators()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		actual, err := f.listPartitions(ctx)
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(expected), fmt.Sprint(actual))
 	})
 }
 

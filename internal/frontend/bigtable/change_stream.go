@@ -74,17 +74,36 @@ func (s *dataService) GenerateInitialChangeStreamPartitions(request *bigtablepb.
 	if err != nil {
 		return err
 	}
-	regions, err := table.ListRegions(stream.Context())
+	endKeys, err := extension.FetchCurrentOrLastKnown(stream.Context(), table.listRegionEndKeys, table.listSampledEndKeys)
 	if err != nil {
 		return err
 	}
-	for group := range slices.Chunk(regions, min(1+len(regions)/targetPartitionCount, maxPositionCount/2)) {
-		partition := encodePartition(client.Range{Start: group[0].StartKey, End: group[len(group)-1].EndKey})
+	var keys client.Range
+	for group := range slices.Chunk(endKeys, min(1+len(endKeys)/targetPartitionCount, maxPositionCount/2)) {
+		keys = client.Range{Start: keys.End, End: group[len(group)-1]}
+		partition := encodePartition(keys)
 		if err := stream.Send(&bigtablepb.GenerateInitialChangeStreamPartitionsResponse{Partition: partition}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t openedTable) listRegionEndKeys(ctx context.Context) (endKeys [][]byte, _ error) {
+	regions, err := t.ListRegions(ctx)
+	for _, region := range regions {
+		endKeys = append(endKeys, region.EndKey)
+	}
+	return endKeys, err
+}
+
+// listSampledEndKeys needs no coordinator, and also divides the regions.
+func (t openedTable) listSampledEndKeys(ctx context.Context) (endKeys [][]byte, _ error) {
+	samples, err := t.SampleKeys(ctx, client.Range{})
+	for _, sample := range samples {
+		endKeys = append(endKeys, sample.EndKey)
+	}
+	return endKeys, err
 }
 
 // changeReader answers one ReadChangeStream call.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 )
 
 // The values of ImportOptions.OnTotals and ImportOptions.OnHiddenFile.
@@ -152,7 +153,11 @@ func (r *ImportResult) addResult(later ImportResult) {
 
 // Import checks all sources, and then writes their rows.
 func Import(ctx context.Context, table *client.Table, sources []Source, options ImportOptions) (ImportResult, error) {
-	info, err := table.Describe(ctx)
+	describeLastKnown := table.DescribeLastKnown
+	if options.IsBulk { // It needs the coordinators, and their record of an interrupted run.
+		describeLastKnown = table.Describe
+	}
+	info, err := extension.FetchCurrentOrLastKnown(ctx, table.Describe, describeLastKnown)
 	if err != nil {
 		return ImportResult{}, err
 	}

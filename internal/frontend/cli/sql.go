@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
@@ -49,7 +50,9 @@ func newSQLCommand() *cobra.Command {
 		defer debug.SetMemoryLimit(previousLimit)
 		session := sql.NewSession(sql.SessionOptions{
 			Database: sql.NewDatabase(run.client), FindRelation: catalog.FindRelation, StatementMemoryBytes: int64(*memoryMiB) << 20,
-			Extension: &catalog.Catalog{UserName: "regiondb", DatabaseName: "regiondb", ListTables: run.client.ListTables},
+			Extension: &catalog.Catalog{UserName: "regiondb", DatabaseName: "regiondb", ListTables: func(ctx context.Context) ([]client.TableInfo, error) {
+				return extension.ListRecentTables(ctx, run.client)
+			}},
 		})
 		for _, parsed := range statements {
 			ctx, cancel := context.WithCancelCause(run.ctx)

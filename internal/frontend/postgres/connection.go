@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/catalog"
 	"github.com/kobalt-grid/regiondb/internal/frontend/sql/value"
@@ -178,7 +179,9 @@ func (c *connection) applyStartupMessage(startup *pgproto3.StartupMessage) {
 	// The certificate decides the rights, whatever user the caller names.
 	c.UserName = value.Name.Parse(nil, cmp.Or(c.identity.Name, startup.Parameters["user"])).GetText()
 	c.DatabaseName = value.Name.Parse(nil, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])).GetText()
-	c.ListTables = func(ctx context.Context) ([]client.TableInfo, error) { return c.getDatabase().client.ListTables(ctx) }
+	c.ListTables = func(ctx context.Context) ([]client.TableInfo, error) {
+		return extension.ListRecentTables(ctx, c.getDatabase().client)
+	}
 	c.session = sql.NewSession(sql.SessionOptions{
 		Database: c, FindRelation: catalog.FindRelation, Extension: c, EndScope: c.endScope,
 		StatementMemoryBytes: c.server.config.MemoryBytes / 2, ReserveMemory: func(byteCount int64) { c.reserveMemory(byteCount) },

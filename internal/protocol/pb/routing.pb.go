@@ -351,9 +351,11 @@ type ListTablesRequest struct {
 	// The caller has the list of servers, so one that cannot answer from its catalog may refuse instead of waiting.
 	KnowsServers bool `protobuf:"varint,2,opt,name=knows_servers,json=knowsServers,proto3" json:"knows_servers,omitempty"`
 	// Another server has waited for the coordinators and refused, so this one does not wait again.
-	HasWaited     bool `protobuf:"varint,3,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasWaited bool `protobuf:"varint,3,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
+	// Like last_known_table, but the server needs no particular table. Release 0.6.0 ignores it, and waits.
+	AcceptsLastKnown bool `protobuf:"varint,4,opt,name=accepts_last_known,json=acceptsLastKnown,proto3" json:"accepts_last_known,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListTablesRequest) Reset() {
@@ -403,6 +405,13 @@ func (x *ListTablesRequest) GetKnowsServers() bool {
 func (x *ListTablesRequest) GetHasWaited() bool {
 	if x != nil {
 		return x.HasWaited
+	}
+	return false
+}
+
+func (x *ListTablesRequest) GetAcceptsLastKnown() bool {
+	if x != nil {
+		return x.AcceptsLastKnown
 	}
 	return false
 }
@@ -597,12 +606,13 @@ const file_regiondb_v1_routing_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x1a9\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xaf\x01\n" +
 	"\x11ListTablesRequest\x12(\n" +
 	"\x10last_known_table\x18\x01 \x01(\tR\x0elastKnownTable\x12#\n" +
 	"\rknows_servers\x18\x02 \x01(\bR\fknowsServers\x12\x1d\n" +
 	"\n" +
-	"has_waited\x18\x03 \x01(\bR\thasWaited\"@\n" +
+	"has_waited\x18\x03 \x01(\bR\thasWaited\x12,\n" +
+	"\x12accepts_last_known\x18\x04 \x01(\bR\x10acceptsLastKnown\"@\n" +
 	"\x12ListTablesResponse\x12*\n" +
 	"\x06tables\x18\x01 \x03(\v2\x12.regiondb.v1.TableR\x06tables\"k\n" +
 	"\vExplanation\x12(\n" +
