@@ -41,6 +41,10 @@ func TestClientEncodingsEqualPostgres(t *testing.T) {
 	const text = "Z\xe4hler \x80"
 	compareReplies(newQuery("SET client_encoding = 'WIN1252'; BEGIN; SET client_encoding = 'UTF-8'; SELECT U&'\\00e4'; ROLLBACK; SHOW client_encoding"))
 	compareReplies(newQuery(`COPY (SELECT '` + text + `' AS "` + text + `", 1) TO STDOUT CSV HEADER`))
+	compareReplies(newQuery(`DECLARE "` + text + `" CURSOR WITH HOLD FOR SELECT 1`))
+	compareReplies(&pgproto3.Describe{ObjectType: 'P', Name: text}, &pgproto3.Execute{Portal: text}, &pgproto3.Close{ObjectType: 'P', Name: text},
+		&pgproto3.Parse{Name: text, Query: "SELECT 2"}, &pgproto3.Bind{DestinationPortal: text, PreparedStatement: text}, &pgproto3.Execute{Portal: text})
+	compareReplies(newQuery(`DEALLOCATE "` + text + `"`))
 	for _, format := range []int16{pgproto3.TextFormat, pgproto3.BinaryFormat} {
 		compareReplies(&pgproto3.Parse{Query: "SELECT length($1), ARRAY[$1, '" + text + "'], $2::bytea"},
 			&pgproto3.Bind{Parameters: [][]byte{[]byte(text), []byte(text)}, ParameterFormatCodes: []int16{format}, ResultFormatCodes: []int16{format}}, &pgproto3.Execute{})

@@ -251,22 +251,38 @@ func (c *connection) receiveMessage(kind byte, source *io.LimitedReader) {
 	raiseError(protocolViolation, err)
 	switch kind {
 	case 'Q':
-		c.runSimpleQuery(c.session.GetEncoding().DecodeText(decodeMessage[pgproto3.Query](body).String))
+		message := decodeMessage[pgproto3.Query](body)
+		c.decodeTexts(&message.String)
+		c.runSimpleQuery(message.String)
 	case 'P':
 		message := decodeMessage[pgproto3.Parse](body)
-		message.Query = c.session.GetEncoding().DecodeText(message.Query)
+		c.decodeTexts(&message.Name, &message.Query)
 		c.parseStatement(message)
 	case 'B':
-		c.bindPortal(decodeMessage[pgproto3.Bind](body))
+		message := decodeMessage[pgproto3.Bind](body)
+		c.decodeTexts(&message.DestinationPortal, &message.PreparedStatement)
+		c.bindPortal(message)
 	case 'D':
-		c.describeObject(decodeMessage[pgproto3.Describe](body))
+		message := decodeMessage[pgproto3.Describe](body)
+		c.decodeTexts(&message.Name)
+		c.describeObject(message)
 	case 'E':
 		message := decodeMessage[pgproto3.Execute](body)
+		c.decodeTexts(&message.Portal)
 		c.executePortal(c.getPortal(message.Portal), int64(int32(message.MaxRows)))
 	case 'C':
-		c.closeObject(decodeMessage[pgproto3.Close](body))
+		message := decodeMessage[pgproto3.Close](body)
+		c.decodeTexts(&message.Name)
+		c.closeObject(message)
 	case 'F':
 		panic(value.Unsupportedf("a function call message"))
+	}
+}
+
+// decodeTexts converts each of texts from the client's encoding.
+func (c *connection) decodeTexts(texts ...*string) {
+	for _, text := range texts {
+		*text = c.session.GetEncoding().DecodeText(*text)
 	}
 }
 

@@ -17,7 +17,7 @@ func TestOffsetZonesEqualPostgresAndCanBeSetAsReported(t *testing.T) {
 	connection, session := postgrestest.Start(t), newMemorySession(SessionOptions{}, nil)
 	const query = "SELECT current_setting('TimeZone'), timestamptz '2026-01-01 00:00Z', timestamptz '2026-01-01 00:00Z' AT TIME ZONE current_setting('TimeZone')"
 	for hours := -16; hours <= 16; hours++ {
-		for index, format := range []string{"%d", "'%d'", "'%+d'", "'%+03d'", "'%+d:00'", "'%+03d:30'", "'utc%+d'", "'<+01>%+d'", "'%d.5'"} {
+		for index, format := range []string{"%d", "'%d'", "'%+d'", "'%+03d'", "'%+d:00'", "'%+03d:30'", "'utc%+d'", "'<+01>%+d'", "'%d.5'", "'GMT%+03d00'", "'UTC%+d30'", "'GMT%+03d:00'", "'%+03d00'"} {
 			command := "SET TIME ZONE " + fmt.Sprintf(format, hours)
 			if runQuery(t.Context(), session, command).errorCode != "" {
 				assert.False(t, index < 4 && hours >= -12 && hours <= 14, command)

@@ -12,7 +12,8 @@ import (
 )
 
 var (
-	zoneNamePattern    = regexp.MustCompile(`^[A-Z][\w+-]*(/[A-Z][\w+-]*)*$`)
+	// zoneNamePattern matches no offset, which timezone.LoadZone would read with the other sign.
+	zoneNamePattern    = regexp.MustCompile(`^[A-Z]\w*(-[A-Z]\w*)?(/[A-Z][\w+-]*)*$`)
 	posixOffsetPattern = regexp.MustCompile(`^(?i:UTC|GMT|<[-+]\d\d>)?([-+])(\d\d?(?::\d\d)?)$`)
 	// abbreviatedZones are the IANA names that PostgreSQL reads as a fixed offset in an expression, and as a zone in SET.
 	abbreviatedZones = []string{"CET", "EET", "MET", "WET", "EST", "MST", "HST"}
