@@ -3,7 +3,6 @@ package bigtable
 import (
 	"context"
 	"fmt"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
