@@ -41,5 +41,5 @@ It never accepts a directory that has [lost its mount](bug-L2362-rolling-restart
 - A replaced server waits for one round of reports and one check of its files before it gets regions.
 - Two machines on wrong directories that lack nothing are accepted, like two replaced disks. If all servers then crash and the mounts return, a log can have one original disk. It waits for `--accept-data-loss`, which loses no row.
 - Servers that start on other paths one after the other, or without mounts that no record has, are replacements. If some then return to the former disks, and with the absent ones they are three, the cluster waits, and accepts no loss.
-- An older copy of a disk has the same ids, and is not noticed here.
+- An older copy of a disk has the same ids, and is noticed only [below its mount](bug-L2780-copy-below-mount.md).
 - Under a leader of 0.6.0 or earlier, a server accepts its own disks, and that leader's guards apply. Three servers with only new data disks stay provisional.

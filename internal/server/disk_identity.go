@@ -51,8 +51,15 @@ func (s *Server) claimDirectories(ctx context.Context, clusterID uint64) (disks 
 	if err != nil {
 		return disks, err
 	}
-	if disks.data, err = s.claimDataDisk(ctx, unclaimed, journal != nil || isJournalSeparate); err != nil {
+	accepted, err := s.metastore.GetAcceptedDisks(ctx, unclaimed.ServerName)
+	if err != nil {
 		return disks, err
+	}
+	if disks.data, err = s.claimDataDisk(ctx, unclaimed, journal != nil || isJournalSeparate, accepted); err != nil {
+		return disks, err
+	}
+	if s.isCopyBelowMount(journal, s.config.getJournalDirectory(), accepted.JournalDiskId, accepted.JournalMount) {
+		journal = nil
 	}
 	if disks.journal, err = s.claimJournal(ctx, unclaimed, journal, isJournalSeparate); err != nil {
 		return disks, err
@@ -64,13 +71,23 @@ func (s *Server) claimDirectories(ctx context.Context, clusterID uint64) (disks 
 	return disks, err
 }
 
+// isCopyBelowMount reports whether directory has the accepted id without the accepted mount. It may then be the original
+// that was copied to the disk, which lacks every later write, so it gets a new id and counts as another disk.
+func (s *Server) isCopyBelowMount(stored *identity, directory string, acceptedID uint64, acceptedMount *pb.DirectoryMount) bool {
+	return stored != nil && stored.ID == acceptedID && s.findMount(directory).IsBelow(acceptedMount)
+}
+
 // claimDataDisk takes whether another identity of the two directories names this server.
-func (s *Server) claimDataDisk(ctx context.Context, claimed identity, isIdentified bool) (logstore.DiskIdentity, error) {
+func (s *Server) claimDataDisk(ctx context.Context, claimed identity, isIdentified bool, accepted *pb.DiskSet) (logstore.DiskIdentity, error) {
 	disk, directory := s.config.FS, s.config.DataDirectory
 	path := filepath.Join(directory, dataDiskFileName)
-	if stored, err := readIdentity(disk, path, claimed); err != nil {
+	claimed.ID = rand.Uint64() | 1
+	switch stored, err := readIdentity(disk, path, claimed); {
+	case err != nil:
 		return logstore.DiskIdentity{}, err
-	} else if stored != nil {
+	case s.isCopyBelowMount(stored, directory, accepted.DataDiskId, accepted.DataMount):
+		return s.writeNewIdentity(ctx, path, claimed)
+	case stored != nil:
 		return stored.DiskIdentity, nil
 	}
 	names, err := disk.ListDirectory(directory)
@@ -84,7 +101,6 @@ func (s *Server) claimDataDisk(ctx context.Context, claimed identity, isIdentifi
 			return logstore.DiskIdentity{}, err
 		}
 	}
-	claimed.ID = rand.Uint64() | 1
 	if !slices.Contains(names, identityFileName) && !hasFiles && len(logstore.SelectSentinels(names, logDirectoryName)) == 0 {
 		return s.writeNewIdentity(ctx, path, claimed)
 	}

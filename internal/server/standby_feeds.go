@@ -104,7 +104,7 @@ func newStandbyFeeder(owner *incarnation) *standbyFeeder {
 
 // isExcludedAsSuccessor accepts a nil server.
 func (s *Server) isExcludedAsSuccessor(server *pb.Server) bool {
-	return !server.GetLive() || server.State != pb.Server_STATE_ACTIVE || server.IsDemoted() || server.Id == s.serverID
+	return !server.GetLive() || server.State != pb.Server_STATE_ACTIVE || server.IsDemoted() || server.IsProvisional() || server.Id == s.serverID
 }
 
 // listSuccessorCandidates returns the servers that may receive owned: the healthy ones of its

@@ -19,6 +19,17 @@ func (s *Server) SharesAddress(other *Server) bool {
 // them. It then answers, but owns no region and receives no new data. It accepts a nil server.
 func (s *Server) IsProvisional() bool { return s.GetFormerDisks() != nil }
 
+// GetAcceptedDisks returns the disks on which the server last stored data. It accepts a nil server.
+func (s *Server) GetAcceptedDisks() *DiskSet {
+	if s.IsProvisional() {
+		return s.FormerDisks
+	}
+	return &DiskSet{
+		JournalDiskId: s.GetDiskId(), DataDiskId: s.GetDataDiskId(), Incarnation: s.GetIncarnation(),
+		JournalMount: s.GetJournalMount(), DataMount: s.GetDataMount(),
+	}
+}
+
 // FindUnmountedDirectory returns the path of a directory of a provisional server that has changed its disk
 // for the file system around that disk's mount point, or "". A replaced disk is mounted where the former one was.
 func (s *Server) FindUnmountedDirectory() string {
@@ -41,6 +52,12 @@ func (m *DirectoryMount) isOutside(former *DirectoryMount) bool {
 	}
 	return m.MountPoint != former.MountPoint && strings.HasPrefix(former.MountPoint, strings.TrimSuffix(m.MountPoint, "/")+"/") ||
 		m.FileSystemPath != former.FileSystemPath && strings.HasSuffix(m.FileSystemPath, strings.TrimSuffix(former.FileSystemPath, "/"))
+}
+
+// IsBelow reports whether m is another directory than former, and is what that one's mount had hidden.
+// A directory that was mounted on itself, as systemd does, keeps its path in the file system.
+func (m *DirectoryMount) IsBelow(former *DirectoryMount) bool {
+	return m.isOutside(former) && m.FileSystemPath != former.FileSystemPath
 }
 
 // HasEarlierDisks reports whether a provisional server runs on directories that it had before its accepted ones.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -113,6 +114,11 @@ func (p *plan) updateManifest(manifest *pb.Manifest, changes []filePlan, setChan
 	}
 }
 
+// isProvisional reports whether a copy on the server could vanish when its former disks return.
+func (s *Store) isProvisional(serverID uint64) bool {
+	return s.config.Membership.GetServer(serverID).IsProvisional()
+}
+
 // ensureCopies records committer on each target and copies the file to those that
 // lack it. failedIDs collects the targets that did not answer, to try each only once.
 func (s *Store) ensureCopies(ctx context.Context, f filePlan, purpose pb.FilePurpose, committer uint64, failedIDs map[uint64]bool) (failures error) {
@@ -124,7 +130,9 @@ func (s *Store) ensureCopies(ctx context.Context, f filePlan, purpose pb.FilePur
 		request := &pb.CheckCopiesRequest{ServerId: targetID, Files: []*pb.FileKey{NewCopyKey(f.file)}, CommitterIncarnation: committer}
 		response, err := checkCopies.callWithTimeout(ctx, s, intentTimeout, request)
 		failedIDs[targetID] = err != nil
-		if len(response.GetMissingFiles()) > 0 {
+		if len(response.GetMissingFiles()) > 0 && s.isProvisional(targetID) {
+			err = rpc.Errorf(rpc.CodeUnavailable, "server %d receives no file until its disks are accepted", targetID)
+		} else if len(response.GetMissingFiles()) > 0 {
 			err = s.copyFile(ctx, f.file, joinServerIDs(f.file.ReplicaServerIds, f.serverIDs), targetID, purpose)
 		}
 		failures = errors.Join(failures, err)

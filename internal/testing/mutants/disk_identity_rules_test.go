@@ -4,6 +4,21 @@ func init() { mutants = append(mutants, diskIdentityMutants...) }
 
 var diskIdentityMutants = []mutant{
 	{
+		"a copy below a mount is another disk",
+		"server/disk_identity.go", "return stored != nil && stored.ID == acceptedID &&", "return false && stored.ID == acceptedID &&",
+		"coordinator", "CopyBelowAMount",
+	},
+	{
+		"a stopping server hands no region to a provisional one",
+		"server/standby_feeds.go", " || server.IsProvisional()", "",
+		"coordinator", "UnmountedServersReceiveNoRegion",
+	},
+	{
+		"repair copies no file to a provisional server",
+		"replication/filestore/plan.go", "return s.config.Membership.GetServer(serverID).IsProvisional()", "return false",
+		"coordinator", "UnmountedServersReceiveNoRegion",
+	},
+	{
 		"a provisional server owns no region",
 		"coordinator/loads.go", " && !server.IsProvisional()", "",
 		"coordinator", "NoStartOnOtherDirectories/data=present,journal=missing,changedCount=4",

@@ -76,7 +76,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"a slow server is not sent the files that it missed",
-		"replication/filestore/repairer.go", "&& r.store.isSlowPeer(serverID)", "&& false",
+		"replication/filestore/repairer.go", "(r.store.isSlowPeer(serverID) || ", "(",
 		"coordinator", "SlowServerNeitherLosesNorReceivesCopies",
 	},
 	{

@@ -1,0 +1,115 @@
+package coordinator_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/server"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+)
+
+const mountedPath = "/var/lib/regiondb"
+
+var (
+	diskMount = procfs.MountInfo{MountPoint: mountedPath, Root: "/"}
+	noMount   = procfs.MountInfo{MountPoint: "/other", Root: "/"}
+)
+
+// runMountedCluster gives each server the value of *mount at its start, for its data or its journal.
+func runMountedCluster(t *testing.T, serverCount int, isJournal bool, mount *procfs.MountInfo, test func(*testing.T, *fixture)) {
+	configure := func(config *server.Config) {
+		mounts := []*procfs.MountInfo{{MountPoint: "/", Root: "/"}, new(*mount)}
+		config.ListMounts = func() ([]*procfs.MountInfo, error) { return mounts, nil }
+		if isJournal {
+			config.JournalDirectory = mountedPath
+		} else {
+			config.DataDirectory = mountedPath
+		}
+	}
+	runCluster(t, memcluster.Options{ServerCount: serverCount, ConfigureServer: configure}, 12, test)
+}
+
+func TestCopyBelowAMountIsAnotherDisk(t *testing.T) {
+	for _, isJournal := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isJournal=%t", isJournal), func(t *testing.T) {
+			mount := diskMount
+			runMountedCluster(t, 4, isJournal, &mount, func(t *testing.T, f *fixture) {
+				names := slices.Sorted(maps.Keys(f.Servers))
+				f.writeRows("before the copy")
+				copies := f.CopyDisks()
+				f.writeFilesAndLog()
+				mount = noMount
+				disks := f.restartOnDisks(names, copies)
+				for range 2 { // The second start finds the ids that the first has written.
+					time.Sleep(20 * time.Second)
+					require.ErrorContains(t, f.Servers[names[0]].CheckHealth(), mountedPath+" is no longer on a mount")
+					require.Empty(t, f.writeProbeRows())
+					f.restartOnDisks(names, f.Disks)
+				}
+				mount = diskMount
+				f.restartOnDisks(names, disks)
+				f.waitUntilHealthy()
+				f.requireRows()
+			})
+		})
+	}
+}
+
+func TestDirectoriesThatLeaveTheirMountsKeepEveryRow(t *testing.T) {
+	for name, test := range map[string]struct {
+		former procfs.MountInfo
+		isCopy bool
+	}{
+		"copied to the root file system": {diskMount, true},
+		"mounted on themselves before":   {procfs.MountInfo{MountPoint: mountedPath, Root: mountedPath}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mount := test.former
+			runMountedCluster(t, 4, false, &mount, func(t *testing.T, f *fixture) {
+				names := slices.Sorted(maps.Keys(f.Servers))
+				f.writeFilesAndLog()
+				mount = noMount
+				f.restartOnDisks(names, f.Disks)
+				if time.Sleep(20 * time.Second); test.isCopy {
+					require.NoError(t, f.declareGone(f.getStatus().GetProposal().GetDeclaration().GetAcceptDataLoss(), names...))
+				}
+				f.waitUntilHealthy()
+				f.requireRows()
+			})
+		})
+	}
+}
+
+func TestUnmountedServersReceiveNoRegionAndNoFile(t *testing.T) {
+	mount := diskMount
+	runMountedCluster(t, 6, false, &mount, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		names, disks := f.listFileHolders(f.listRegions()[0]), map[string]*memfs.FS{}
+		mount = noMount
+		for index, name := range names {
+			_ = f.StopServer(name) // A stop without a successor reports an error.
+			maps.Copy(disks, f.restartOnDisks([]string{name}, nil))
+			time.Sleep(3 * time.Second)
+			f.writeRows("after the restart of " + name)
+			require.NoError(t, f.table.Flush(t.Context()))
+			time.Sleep(time.Minute)
+			for _, unmountedName := range names[:index+1] {
+				require.Zero(t, f.countRegionsByServer()[unmountedName], unmountedName)
+				fileNames, err := f.Disks[unmountedName].ListDirectory(mountedPath + "/files")
+				require.NoError(t, err)
+				require.Empty(t, fileNames, unmountedName)
+			}
+		}
+		mount = diskMount
+		f.restartOnDisks(names, disks)
+		f.waitUntilHealthy()
+		f.requireRows()
+	})
+}
