@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -111,5 +112,52 @@ func TestUnmountedServersReceiveNoRegionAndNoFile(t *testing.T) {
 		f.restartOnDisks(names, disks)
 		f.waitUntilHealthy()
 		f.requireRows()
+	})
+}
+
+func TestServerStopsWhenItsDiskIsMountedLate(t *testing.T) {
+	for fileName, isJournal := range map[string]bool{"data_disk.json": false, "identity.json": true} {
+		t.Run(fileName, func(t *testing.T) {
+			mount := diskMount
+			runMountedCluster(t, 4, isJournal, &mount, func(t *testing.T, f *fixture) {
+				const name = "server-1"
+				path := mountedPath + "/" + fileName
+				original, err := f.Disks[name].Clone().OpenReadOnlyFile(path)
+				require.NoError(t, err)
+				mount = noMount
+				f.restartOnDisks([]string{name}, nil)
+				time.Sleep(10 * time.Second)
+				require.ErrorContains(t, f.Servers[name].CheckHealth(), "is no longer on a mount")
+				mounted, err := f.Disks[name].CreateFile(path + ".mounted")
+				require.NoError(t, err)
+				_, err = io.Copy(mounted, io.NewSectionReader(original, 0, 1<<20))
+				require.NoError(t, err)
+				require.NoError(t, f.Disks[name].RenameFile(path+".mounted", path))
+				time.Sleep(10 * time.Second)
+				require.ErrorContains(t, f.StopServer(name), mountedPath+" is on another disk than at the start")
+			})
+		})
+	}
+}
+
+func TestMountThatALaterOneHidesIsMissing(t *testing.T) {
+	const path = "/data/journal/regiondb"
+	root := &procfs.MountInfo{MountID: 1, ParentID: 1, MountPoint: "/", Root: "/"}
+	data := &procfs.MountInfo{MountID: 2, ParentID: 1, MountPoint: "/data", Root: "/"}
+	newJournalMounts := func(parentID int) []*procfs.MountInfo {
+		return []*procfs.MountInfo{
+			root, data, {MountID: 3, ParentID: parentID, MountPoint: "/data/journal", Root: "/"}, {MountID: 4, ParentID: 3, MountPoint: path, Root: "/"},
+		}
+	}
+	mounts := newJournalMounts(data.MountID)
+	configure := func(config *server.Config) {
+		current := mounts
+		config.JournalDirectory, config.ListMounts = path, func() ([]*procfs.MountInfo, error) { return current, nil }
+	}
+	runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: configure}, 4, func(_ *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		mounts = newJournalMounts(root.MountID)
+		f.restartOnDisks([]string{"server-1"}, nil)
+		f.requireUnmounted("server-1", path)
 	})
 }

@@ -3,8 +3,11 @@ package server
 import (
 	"cmp"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -26,7 +29,7 @@ func (s *Server) findMount(directory string) (found *pb.DirectoryMount) {
 	for _, mount := range mounts { // A later one hides an earlier one with the same mount point.
 		mountPoint := mountPathDecoder.Replace(mount.MountPoint)
 		relativePath, err := filepath.Rel(mountPoint, cmp.Or(resolvedPath, path))
-		if err == nil && filepath.IsLocal(relativePath) && len(mountPoint) >= len(found.GetMountPoint()) {
+		if err == nil && filepath.IsLocal(relativePath) && len(mountPoint) >= len(found.GetMountPoint()) && !isHiddenMount(mount, mounts) {
 			// A subvolume of btrfs is mounted like a file system, so its name is in no path of a container's host.
 			root := mountPathDecoder.Replace(strings.TrimPrefix(mount.Root, mount.SuperOptions["subvol"]))
 			found = &pb.DirectoryMount{Path: path, MountPoint: mountPoint, FileSystemPath: filepath.Join("/", root, relativePath)}
@@ -36,4 +39,19 @@ func (s *Server) findMount(directory string) (found *pb.DirectoryMount) {
 		return nil // A record with such a string could not be stored.
 	}
 	return found
+}
+
+// isHiddenMount reports whether a later mount covers a directory above mount or above one of its parents.
+// The two then have the same parent: a mount below the covering one would be its child.
+func isHiddenMount(mount *procfs.MountInfo, mounts []*procfs.MountInfo) bool {
+	return slices.ContainsFunc(mounts, func(other *procfs.MountInfo) bool {
+		if other.MountID == mount.MountID {
+			return false
+		}
+		if other.MountID == mount.ParentID {
+			return isHiddenMount(other, mounts)
+		}
+		return other.ParentID == mount.ParentID && strings.HasPrefix(mount.MountPoint, strings.TrimSuffix(other.MountPoint, "/")+"/") &&
+			other.MountPoint != mount.MountPoint
+	})
 }

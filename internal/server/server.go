@@ -160,8 +160,10 @@ type Server struct {
 	// isRemoving follows the last record of the server that the catalog had. Close sets isRemoved.
 	isRemoving atomic.Bool
 	isRemoved  bool
+	// storedDiskIDs has the id that the start left in each identity file, by its path. It is zero after a failed write.
+	storedDiskIDs map[string]uint64
 
-	stopIncarnations context.CancelFunc
+	stopIncarnations context.CancelCauseFunc
 	stopped          chan struct{}
 	stopErr          error // valid once stopped is closed
 	tasks            sync.WaitGroup
@@ -234,8 +236,8 @@ func (s *Server) GetClusterVersion() clusterversion.Version {
 }
 
 // WatchStopped returns a channel that is closed when the server can serve no
-// more: it was closed, removed from the cluster, or superseded by another
-// process of the same name. Close returns the cause.
+// more: it was closed, removed from the cluster, superseded by another
+// process of the same name, or a directory has changed its disk. Close returns the cause.
 func (s *Server) WatchStopped() <-chan struct{} {
 	return s.stopped
 }
@@ -243,7 +245,7 @@ func (s *Server) WatchStopped() <-chan struct{} {
 // Close makes the log final and surrenders the lease, so that other servers
 // take the regions over without waiting for a timeout. Call it once.
 func (s *Server) Close() error {
-	s.stopIncarnations()
+	s.stopIncarnations(nil)
 	<-s.stopped
 	if s.stopErr == nil {
 		s.waitForClientsToLeave()

@@ -304,11 +304,15 @@ func (s *Server) startTasks(first *incarnation) {
 	s.tasks.Go(func() { s.standbys.RunMaintenance(ctx) })
 	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })
 
-	incarnationContext, stopIncarnations := context.WithCancel(ctx)
+	incarnationContext, stopIncarnations := context.WithCancelCause(ctx)
 	s.stopIncarnations = stopIncarnations
+	s.tasks.Go(func() { s.watchDirectories(ctx) })
 	s.tasks.Go(func() {
 		defer close(s.stopped)
 		s.stopErr = s.runIncarnations(incarnationContext, first)
+		if cause := context.Cause(incarnationContext); s.stopErr == nil && !errors.Is(cause, context.Canceled) {
+			s.stopErr = cause
+		}
 	})
 }
 

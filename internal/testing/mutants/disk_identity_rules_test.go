@@ -4,6 +4,16 @@ func init() { mutants = append(mutants, diskIdentityMutants...) }
 
 var diskIdentityMutants = []mutant{
 	{
+		"a late mount stops the server",
+		"server/directory_change.go", "claimedID != 0 && stored.ID != claimedID", "claimedID != 0 && false",
+		"coordinator", "ServerStopsWhenItsDiskIsMountedLate",
+	},
+	{
+		"a hidden mount is missing",
+		"server/directory_mount.go", " && !isHiddenMount(mount, mounts)", "",
+		"coordinator", "MountThatALaterOneHides",
+	},
+	{
 		"a copy below a mount is another disk",
 		"server/disk_identity.go", "return stored != nil && stored.ID == acceptedID &&", "return false && stored.ID == acceptedID &&",
 		"coordinator", "CopyBelowAMount",
