@@ -16,7 +16,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func newSortedRun(mutations ...*client.Mutation) client.SortedRun {
@@ -206,12 +205,4 @@ func TestProgressWithLongBoundariesFitsOneCell(t *testing.T) {
 	var decoded progress
 	require.NoError(t, decodeProgress(encoded, &decoded))
 	require.True(t, reflect.DeepEqual(progress{Applied: cursor, Pending: &cursor}, decoded))
-}
-
-func TestProgressWithThousandsOfLongBoundariesFitsOneCell(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	cursor := newCursorWithLongBoundaries(4500)
-	encoded, err := encodeProgress(progress{Applied: cursor})
-	require.NoError(t, err)
-	openbug.RequireCorrect(t, len(encoded) <= row.MaxValueBytes, "the progress has %d bytes, above row.MaxValueBytes", len(encoded))
 }

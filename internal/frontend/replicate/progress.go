@@ -16,6 +16,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // ProgressTableName is the destination's table with one row for each copy.
@@ -103,8 +104,9 @@ func decodeProgress(encoded []byte, decoded *progress) (err error) {
 type progressStore struct {
 	cluster *client.Client
 	key     []byte
-	// version is that of the last load or store.
-	version []byte
+	// version and partNames are those of the last load or store.
+	version   []byte
+	partNames []string
 }
 
 func newProgressStore(cluster *client.Client, tableName string, followerID uint64) *progressStore {
@@ -120,12 +122,15 @@ func (s *progressStore) createProgress(ctx context.Context, first progress) erro
 }
 
 func (s *progressStore) loadProgress(ctx context.Context) (loaded progress, _ error) {
-	stored, err := s.cluster.Table(ProgressTableName).Get(ctx, s.key, nil)
+	stored, err := s.cluster.Table(ProgressTableName).Get(ctx, s.key, selectColumns(progressQualifier, versionQualifier))
+	encoded := s.adoptRow(stored)
+	if len(s.partNames) > 0 {
+		encoded, err = s.readParts(ctx)
+	}
 	if err != nil && !errors.Is(err, client.ErrTableNotFound) {
 		return loaded, err
 	}
-	s.version = stored.GetValue(progressFamily, versionQualifier)
-	if err := decodeProgress(stored.GetValue(progressFamily, progressQualifier), &loaded); err != nil {
+	if err := decodeProgress(encoded, &loaded); err != nil {
 		return loaded, fmt.Errorf("row %q of table %q is missing or damaged (%w): %w", s.key, ProgressTableName, err, client.ErrDiscontinuity)
 	}
 	return loaded, nil
@@ -136,11 +141,28 @@ func (s *progressStore) storeProgress(ctx context.Context, next progress) error 
 	if err != nil {
 		return err
 	}
-	mutation, version := client.NewMutation(s.key), binary.BigEndian.AppendUint64(nil, drawNonzero())
+	var partNames []string
+	if len(encoded) > row.MaxValueBytes {
+		if partNames, err = s.writeParts(ctx, encoded); err != nil {
+			return err
+		}
+		encoded = encodePartNames(partNames)
+	}
+	mutation := client.NewMutation(s.key).Set(progressFamily, progressQualifier, encoded)
+	for _, name := range s.partNames {
+		mutation.DeleteColumn(progressFamily, name)
+	}
+	s.partNames = partNames
+	return s.swapRow(ctx, mutation)
+}
+
+// swapRow applies mutation and replaces the version, unless another process has done so since the last load or store.
+func (s *progressStore) swapRow(ctx context.Context, mutation *client.Mutation) error {
+	version := binary.BigEndian.AppendUint64(nil, drawNonzero())
 	if s.version != nil {
 		mutation.If(client.ColumnEquals(progressFamily, versionQualifier, s.version))
 	}
-	mutation.Set(progressFamily, progressQualifier, encoded).Set(progressFamily, versionQualifier, version)
+	mutation.Set(progressFamily, versionQualifier, version)
 	result, err := s.cluster.Table(ProgressTableName).Mutate(ctx, mutation)
 	if err == nil && s.version != nil && !result.Matched {
 		return fmt.Errorf("another process has changed row %q of table %q: %w", s.key, ProgressTableName, client.ErrConflict)
@@ -151,7 +173,7 @@ func (s *progressStore) storeProgress(ctx context.Context, next progress) error 
 
 // getStoreTime returns the destination's cluster time at the last store.
 func (s *progressStore) getStoreTime(ctx context.Context) (time.Time, error) {
-	stored, err := s.cluster.Table(ProgressTableName).Get(ctx, s.key, nil)
+	stored, err := s.cluster.Table(ProgressTableName).Get(ctx, s.key, selectColumns(progressQualifier))
 	if err != nil {
 		return time.Time{}, err
 	}
