@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Only bases recorded attributes, and a table keeps seven (B12).
 
-**Fix.** The transaction that changes attributes appends the change and its time to the table's record. The clone of a base gets the changes up to the instant. The record keeps 1,000 changes and 32 KiB, and drops the oldest values first. A restore that needs a dropped one is refused ([B98](bug-B98-instant-beyond-attribute-history.md)).
+**Fix.** The transaction that changes attributes appends the change and its time to the table's record. The clone of a base gets the changes up to the instant. The record keeps 1,000 changes and 32 KiB, and drops the oldest values first. A restore that needed a dropped one was refused, which was [B98](bug-B98-instant-beyond-attribute-history.md).
 
 **Tests.** `TestInstantAmongManyAttributeChangesHasItsAttributes`, `TestInstantBeyondTheAttributeHistoryIsExactOrRefused`.
 

@@ -49,16 +49,20 @@ func authorizeCaller(request *pb.AdminRequest, table *pb.Table) error {
 }
 
 // updateReadyTable makes the one update of request, if in that transaction the table
-// is not dropped and the caller has the right.
-func (a *admin) updateReadyTable(ctx context.Context, request *pb.AdminRequest, tableID uint64, update func(*pb.Table) error) (metastore.Table, error) {
-	table, err := a.getRequestStore(request).UpdateTable(ctx, tableID, func(table *pb.Table) error {
+// is not dropped and the caller has the right. It also stores the entries that update returns.
+func (a *admin) updateReadyTable(
+	ctx context.Context, request *pb.AdminRequest, tableID uint64, update func(*pb.Table) ([]*metastore.Entry, error),
+) (metastore.Table, error) {
+	var records []*metastore.Entry
+	table, err := a.getRequestStore(request).WithPuts(func() []*metastore.Entry { return records }).UpdateTable(ctx, tableID, func(table *pb.Table) (err error) {
 		if isDropped(table) {
 			return newTableDroppedError(tableID)
 		}
 		if err := authorizeCaller(request, table); err != nil {
 			return err
 		}
-		return update(table)
+		records, err = update(table)
+		return err
 	})
 	return table, convertNotFound(err, tableID)
 }
@@ -80,14 +84,18 @@ func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter 
 		if err != nil {
 			return err
 		}
-		altered, err = a.updateReadyTable(ctx, request, table.Id, func(table *pb.Table) error {
+		altered, err = a.updateReadyTable(ctx, request, table.Id, func(table *pb.Table) ([]*metastore.Entry, error) {
 			if table.Schema.Version != appliedVersion {
-				return fmt.Errorf("table %q has another schema change in progress", table.Name)
+				return nil, fmt.Errorf("table %q has another schema change in progress", table.Name)
 			}
-			if err := cmp.Or(a.recordPromotion(table, alter), a.recordAttributeChange(table, alter.SetAttributes)); err != nil {
-				return err
+			if err := a.recordPromotion(table, alter); err != nil {
+				return nil, err
 			}
-			return cmp.Or(applyAlteration(table, alter), checkSchemaFamilies(table, alter))
+			records, err := a.recordAttributeChange(table, alter.SetAttributes)
+			if err != nil {
+				return nil, err
+			}
+			return records, cmp.Or(applyAlteration(table, alter), checkSchemaFamilies(table, alter))
 		})
 		if err == nil && altered.Schema.Version > appliedVersion {
 			a.events.recordEvent("alter", "", "changed table %s to schema version %d", table.Name, altered.Schema.Version)
@@ -129,12 +137,12 @@ func (a *admin) setGrant(ctx context.Context, request *pb.AdminRequest, grant *p
 	if err != nil {
 		return err
 	}
-	_, err = a.updateReadyTable(ctx, request, table.Id, func(table *pb.Table) error {
+	_, err = a.updateReadyTable(ctx, request, table.Id, func(table *pb.Table) ([]*metastore.Entry, error) {
 		if err := a.recordGrantChange(table, grant); err != nil {
-			return err
+			return nil, err
 		}
 		table.Grants = setEntry(table.Grants, grant.Client, grant.Right, grant.Right != pb.Right_RIGHT_NONE)
-		return checkTableSize(table)
+		return nil, checkTableSize(table)
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -21,20 +22,20 @@ func getHistoryBytes(changes []*pb.AttributeChange) int {
 	return proto.Size(&pb.Table{AttributeChanges: changes})
 }
 
-// recordAttributeChange precedes applyAlteration, which trims the history, in the same update.
-func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string][]byte) error {
+// recordAttributeChange precedes applyAlteration, which trims the history, in the same update. That must store the result too.
+func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string][]byte) ([]*metastore.Entry, error) {
 	added := &pb.AttributeChange{Sequence: table.GetLastAttributeChange().GetSequence() + 1, SetAttributes: maps.Clone(setAttributes)}
 	maps.DeleteFunc(added.SetAttributes, func(name string, value []byte) bool { return bytes.Equal(value, table.Attributes[name]) })
 	if len(added.SetAttributes) == 0 || !keepsChanges(table) {
-		return nil
+		return nil, nil
 	}
 	now, err := readClusterTime(a.timeKeeper)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	added.UnixMicroseconds = now.ClusterMicroseconds
 	table.AttributeChanges = append(table.AttributeChanges, added)
-	return nil
+	return []*metastore.Entry{newAttributeRecord(table.Id, added)}, nil
 }
 
 // recordPromotion sets pb.Table.UnprotectedCopyEndTime if alter promotes table.
@@ -79,10 +80,14 @@ func (a *admin) replayAttributeChanges(ctx context.Context, base *pb.Snapshot, d
 			"the attributes of table %q at that time are unknown, because snapshot %q precedes cluster version 3, and release 0.4.0 recorded no change of them; restore into an existing table with --all, or choose a time from a later snapshot on, which `regiondb snapshot list --bases` shows",
 			base.Table.Name, base.Name)
 	}
-	if incomplete := definition.ReplayAttributeChanges(a.tracker.getCatalog().GetTable(definition.Id), instant); incomplete != nil {
+	changes, err := a.loadAttributeChanges(ctx, a.tracker.getCatalog().GetTable(definition.Id))
+	if err != nil {
+		return err
+	}
+	if incomplete := definition.ReplayAttributeChanges(&pb.Table{AttributeChanges: changes}, instant); incomplete != nil {
 		return rpc.Errorf(rpc.CodeInvalid,
-			"the attributes of table %q at that time are unknown, because their history is limited to %d changes and %d bytes; restore into an existing table with --all, or choose a time from a snapshot after %s on, which `regiondb snapshot list --bases` shows",
-			base.Table.Name, maxAttributeChangeCount, maxAttributeHistoryBytes, time.UnixMicro(incomplete.UnixMicroseconds).UTC().Format(time.RFC3339Nano))
+			"the attributes of table %q at that time are unknown, because their history is limited to %d MiB for all tables, and under release 0.6.0 to %d changes and %d bytes; restore into an existing table with --all, or choose a time from a snapshot after %s on, which `regiondb snapshot list --bases` shows",
+			base.Table.Name, maxAttributeRecordBytes>>20, maxAttributeChangeCount, maxAttributeHistoryBytes, time.UnixMicro(incomplete.UnixMicroseconds).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ type Store struct {
 	kv KV
 	// markerKey is set by WithMarker.
 	markerKey string
+	// listPuts is set by WithPuts.
+	listPuts func() []*Entry
 }
 
 // NewStore returns typed access to kv.
@@ -30,6 +32,12 @@ func NewStore(kv KV) *Store {
 // with one markerKey, at most one applies, however late the others run.
 func (s *Store) WithMarker(markerKey string) *Store {
 	return &Store{kv: s.kv, markerKey: markerKey}
+}
+
+// WithPuts returns a Store whose Update methods also store, in the transaction of their
+// change, what listPuts returns after the update function.
+func (s *Store) WithPuts(listPuts func() []*Entry) *Store {
+	return &Store{kv: s.kv, markerKey: s.markerKey, listPuts: listPuts}
 }
 
 // addMarker makes txn create the marker, and fail if it exists.
@@ -151,6 +159,9 @@ func updateRecord[Message any, Record record[Message]](
 		}
 		put, writeCount = NewPut(key, message), writeCount+1
 		txn = &Txn{Conditions: []*Condition{RequireRevision(key, entry.Revision)}, Puts: []*Entry{put}, Reads: reads}
+		if s.listPuts != nil {
+			txn.Puts = append(txn.Puts, s.listPuts()...)
+		}
 		if hasMarker {
 			s.addMarker(txn)
 		} else if bytes.Equal(put.Value, entry.Value) {

@@ -14,7 +14,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestInstantAfterAnAttributeChangeHasTheNewAttributes(t *testing.T) {
@@ -75,13 +74,24 @@ func listLargeOwners() (owners []string) {
 	return owners
 }
 
+func (f *fixture) listAttributeRecords() []*metastore.Entry {
+	entries, _, err := metastore.ListEntries(f.t.Context(), f.Metastore, "attribute-change/")
+	require.NoError(f.t, err)
+	return entries
+}
+
 func TestInstantBeyondTheAttributeHistoryIsRestored(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+	const trimInterval = 5 * time.Minute
 	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
-		for index, instant := range f.setOwnerAttributes(listLargeOwners()) {
-			staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant)
-			openbug.RequireCorrect(t, err == nil, "the instant at index=%d was refused: %v", index, err)
-			require.NoError(t, staging.Discard(t.Context()))
+		owners := listLargeOwners()
+		instants := f.setOwnerAttributes(owners)
+		require.NoError(t, f.client.CreateTable(t.Context(), client.TableSpec{Name: "brief", Families: []client.Family{{Name: family}}, ChangeRetention: time.Minute}))
+		require.NoError(t, f.client.Table("brief").Alter(t.Context(), client.TableChange{SetAttributes: map[string][]byte{"owner": []byte("sales")}}))
+		require.Len(t, f.listAttributeRecords(), len(owners)+1)
+		time.Sleep(trimInterval)
+		require.Len(t, f.listAttributeRecords(), len(owners), "no base of the second table precedes its change")
+		for index, instant := range instants {
+			f.requireOwnerAttribute(instant, owners[index])
 		}
 	})
 }
@@ -89,7 +99,12 @@ func TestInstantBeyondTheAttributeHistoryIsRestored(t *testing.T) {
 func TestInstantBeyondTheAttributeHistoryIsExactOrRefused(t *testing.T) {
 	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
 		owners, refusalCount := listLargeOwners(), 0
-		for index, instant := range f.setOwnerAttributes(owners) {
+		instants := f.setOwnerAttributes(owners)
+		for _, entry := range f.listAttributeRecords() { // A leader of release 0.6.0 stores none.
+			_, err := metastore.CommitTxn(t.Context(), f.Metastore, &metastore.Txn{Deletes: []string{entry.Key}})
+			require.NoError(t, err)
+		}
+		for index, instant := range instants {
 			if staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant); err != nil {
 				require.ErrorContains(t, err, "their history is limited")
 				refusalCount++
