@@ -62,7 +62,8 @@ func findHeader(sample []byte, mapper *recordMapper, options *ImportOptions) (cs
 	case len(candidates) > 0:
 		delimiter, err := selectDelimiter(candidates, options)
 		header := headers[delimiter]
-		if err == nil && options.KeyTemplate == "" && options.HeaderLine == 0 && len(header.names) == 2 && timeparse.CountLeadingDigits(header.names[1]) > 0 {
+		if err == nil && options.KeyTemplate == "" && options.HeaderLine == 0 && len(header.names) == 2 && timeparse.CountLeadingDigits(header.names[1]) > 0 &&
+			(mapper.schema == nil || mapper.schema.FindColumn(header.names[1]) < 0) {
 			err = fmt.Errorf("line %d: %s may be the header, or a label and its value; pass --key or --header-line", header.line, formatNames(header.names))
 		}
 		return header, err

@@ -9,9 +9,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 const (
@@ -37,26 +34,6 @@ func openDecompressed(source io.Reader) (*bufio.Reader, error) {
 		return nil, err
 	}
 	return bufio.NewReaderSize(source, bufferBytes), nil
-}
-
-// openText returns text decoded from its byte-order mark's encoding or the named one.
-// Without either, the bytes are unchanged.
-func openText(text *bufio.Reader, encodingName string) (io.Reader, error) {
-	// Every byte-order mark starts with 0xef or above.
-	if first, err := text.Peek(1); encodingName == "" && err == nil && first[0] < 0xef {
-		return text, nil
-	}
-	decoder := transform.Transformer(transform.Nop)
-	if encodingName != "" {
-		encoding, err := htmlindex.Get(encodingName)
-		if err != nil {
-			return nil, fmt.Errorf("--encoding %q: %w", encodingName, err)
-		}
-		if encoding != unicode.UTF8 { // Its decoder would replace invalid bytes.
-			decoder = encoding.NewDecoder()
-		}
-	}
-	return transform.NewReader(text, unicode.BOMOverride(decoder)), nil
 }
 
 // checkIsText names the binary format with which sample begins.

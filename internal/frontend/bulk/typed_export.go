@@ -141,6 +141,9 @@ func (e *exporter) exportTypedCSV(output io.Writer) error {
 	for _, index := range e.typed.columns {
 		names = append(names, EscapeField(e.typed.schema.Columns[index].Name))
 	}
+	if strings.HasPrefix(names[0], byteOrderMark) {
+		names[0] = quoteField(names[0])
+	}
 	newWriter := func() *typedCSVWriter {
 		w := &typedCSVWriter{columns: e.typed.columns, csvEncoder: csvEncoder{output: output, header: csvHeader{names: parseNames(names)}, record: make([]string, len(names))}}
 		if w.writer = csv.NewWriter(&w.text); e.Format == FormatTSV {
@@ -172,6 +175,9 @@ func (w *typedCSVWriter) addRecord(key []byte, values []schema.Value) error {
 			w.record[position] = quoteField(value.GetText())
 		default:
 			w.record[position] = EscapeField(value.GetText())
+		}
+		if isSameName(trimHeaderField(w.record[position]), w.header.names[position]) { // Import looks for the names of the key in any position.
+			w.record[position] = quoteField(unescapeField(w.record[position]))
 		}
 		recordBytes += len(w.record[position])
 	}

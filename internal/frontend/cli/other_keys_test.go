@@ -24,6 +24,11 @@ func TestTypedCommandsAgreeOnOtherKeys(t *testing.T) {
 
 	requireSuccess(t, "table schema usage --skip-other-keys")
 	require.Contains(t, requireSuccess(t, "aggregate usage --csv --column wh"), ",1,350,350,350")
+	for _, since := range []string{"1960-01-01", "1970-01-01", "1970-01-02"} {
+		require.Equal(t, "1\n", requireSuccess(t, "count usage --key-since "+since))
+		require.Equal(t, "001#1799107200\n", requireSuccess(t, "scan usage --keys-only --reverse --key-since "+since))
+		require.NotContains(t, requireSuccess(t, "export usage --key-since "+since), "total")
+	}
 	var messages bytes.Buffer
 	root := NewRootCommand()
 	root.SetErr(&messages)

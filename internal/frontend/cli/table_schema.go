@@ -85,5 +85,8 @@ func (f *keyTimeFlags) parseTimes(zoneName string) (times client.TimeRange, err 
 	if err == nil && f.until != "" && times.End <= times.Start {
 		err = fmt.Errorf("--key-until %s is not after --key-since and the Unix epoch", f.until)
 	}
+	if f.since != "" && times.IsUnbounded() { // That range would also select the keys without a time.
+		times.End = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+	}
 	return times, err
 }
