@@ -115,6 +115,8 @@ type changeReader struct {
 	cursor client.ChangeCursor
 	// ranges are those of the last batch, sent or not. The cursor joins the regions that have equal positions.
 	ranges []client.ChangePosition
+	// rewoundWatermark is that of cursor at the last rewindEachRegion, or zero.
+	rewoundWatermark int64
 	// familyNames include every family in which a row can have cells: those at the start of
 	// the call, and those of each later change of families.
 	familyNames []string
@@ -188,10 +190,15 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 	}
 }
 
-// selectFeedStart returns r.cursor, or if that has too many positions, the earliest one of each region. It sets r.ranges.
+// selectFeedStart returns r.cursor, or if that has too many positions, the earliest one of each region. It sets
+// r.ranges, unless they have outgrown maxPositionCount again without any progress of the watermark.
 func (r *changeReader) selectFeedStart(ctx context.Context, table *client.Table) (start client.ChangeCursor, err error) {
 	start = r.cursor
-	if count := len(start.Positions); count <= maxTokenPositionCount && max(count, len(r.ranges)) > maxPositionCount {
+	switch count := len(start.Positions); {
+	case len(r.ranges) > maxPositionCount && start.GetWatermark() <= r.rewoundWatermark:
+		return start, nil // The feed needs these ranges, as for a change of families before merges.
+	case count <= maxTokenPositionCount && max(count, len(r.ranges)) > maxPositionCount:
+		r.rewoundWatermark = start.GetWatermark()
 		start, err = rewindEachRegion(ctx, table, r.cursor)
 	}
 	r.ranges = start.Positions

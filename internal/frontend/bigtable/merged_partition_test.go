@@ -101,3 +101,33 @@ func TestTokensOfManyPartsOfOneRegionResumeExactly(t *testing.T) {
 		})
 	}
 }
+
+// The feed has a range for each former region until all have reached the change of families, so a rewind cannot lower their number.
+func TestStreamPassesAChangeOfFamiliesBeforeManyMerges(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const regionCount = maxPositionCount + 4
+		request := f.enableChangeStream()
+		var expected []string
+		putRows := func(value string) {
+			for index := range regionCount {
+				expected = append(expected, f.putValue(fmt.Sprintf("m%02d", index), value))
+			}
+		}
+		for index := range regionCount {
+			require.NoError(t, f.native.SplitRegion(t.Context(), fmt.Appendf(nil, "m%02d", index)))
+		}
+		putRows("1")
+		require.NoError(t, f.modifyFamilies(t.Context(), `modifications { id: "added" create {} }`))
+		putRows("2")
+		for range regionCount {
+			require.NoError(t, f.native.MergeRegion(t.Context(), []byte("m")))
+		}
+		putRows("3")
+		// A stream that repeats its rewind sends heartbeats without end.
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		request.EndTime = timestamppb.Now()
+		require.NoError(t, getError(receiveAll(f.data.ReadChangeStream(ctx, request))))
+		require.Equal(t, sortByRow(expected), sortByRow(listTexts(f.readChanges(request))))
+	})
+}
