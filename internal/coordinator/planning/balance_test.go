@@ -343,6 +343,25 @@ func TestClusterNearItsCapacityComesToRest(t *testing.T) {
 	}
 }
 
+func TestReliefOfALongNearlyFullServerEstimatesNoDemandAtFirst(t *testing.T) {
+	for rateFactor, expectedDemand := range map[float64]float64{1.07: 0.87, 1.4: 0.85} {
+		s := newSimulation(t, 1, 12, 0)
+		regions := s.addTable(1, 40*len(s.servers), 0.86*s.getCapacity(), 0)
+		scaleRates := func(factor float64) {
+			for _, region := range regions {
+				if region.Route.ServerId == 1 {
+					region.offeredRate *= factor
+				}
+			}
+		}
+		scaleRates(1.11)
+		require.Zero(t, s.runFor(2*time.Minute))
+		scaleRates(rateFactor)
+		s.runFor(reliefDuration)
+		require.InDelta(t, expectedDemand, s.getDemands()[1], 0.05, "rateFactor=%v", rateFactor)
+	}
+}
+
 func TestBusyServerWithoutAQueueKeepsAboutTheMeanLoad(t *testing.T) {
 	s := newSimulation(t, 1, 12, 0)
 	for _, region := range s.addTable(1, 40*len(s.servers), 0.68*s.getCapacity(), 0) {

@@ -22,6 +22,8 @@ const (
 	// demandFactor estimates the offered rate of a saturated server from the served one,
 	// unless it has no queue, and is below fullUtilization or has long been busy: it then serves all that is offered.
 	demandFactor, fullUtilization = 1.4, 0.93
+	// The first relief after minBusyDuration above nearlyFullUtilization without a queue makes no such estimate either.
+	nearlyFullUtilization = 0.9
 	// The estimated excess is at most headroomFactor times the idle share of the cluster. A larger
 	// one would fill the receivers until the next server is saturated.
 	headroomFactor = 2
@@ -115,6 +117,7 @@ func (b *balancePass) measureLoads() {
 		if server.Saturation.ProcessorCount > 0 { // Its reports do not show the regions that it has just received.
 			server.utilization = max(server.Saturation.PeakUtilization, server.rate*b.coresPerRate/server.Saturation.ProcessorCount)
 		}
+		wasLongNearlyFull := b.busyPeriods[server.Id].isLongNearlyFull(b.Time)
 		isLastinglyBusy := b.trackBusyPeriod(server, servedRate/float64(len(b.servers)))
 		isAtCapacity := sustainedRate > getSaturatedFactor(server.Saturation, meanUtilization)*peakMean || isLastinglyBusy
 		// Time that its host withholds lowers both its rate and its utilization. That usually ends, so it is no measure of its capacity.
@@ -124,7 +127,7 @@ func (b *balancePass) measureLoads() {
 			(isAtCapacity || isStarved) && !b.isSaturationOutdated(server)
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
-		if server.isSaturated && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization && !isLastinglyBusy) {
+		if server.isSaturated && !wasLongNearlyFull && (server.Saturation.IsQueueing || server.Saturation.PeakUtilization > fullUtilization && !isLastinglyBusy) {
 			server.scale = min(demandFactor, 1+headroomFactor*(1-meanUtilization))
 		}
 		// A split disturbs the load, and has been useless unless its parts move.
@@ -152,6 +155,14 @@ type busyPeriod struct {
 	startTime time.Time
 	// These are the sums over its passes, of its rate and of the mean server's.
 	rateSum, meanRateSum float64
+	// nearlyFullTime is the start of its latest passes above nearlyFullUtilization without a queue, or zero.
+	nearlyFullTime time.Time
+}
+
+// isLongNearlyFull reports whether a queue at now is likely to be noise. An estimate of the demand
+// would then empty a quarter of the server, and fill the receivers until noise gives one of them a queue.
+func (p busyPeriod) isLongNearlyFull(now time.Time) bool {
+	return !p.nearlyFullTime.IsZero() && now.Sub(p.nearlyFullTime) >= minBusyDuration
 }
 
 // trackBusyPeriod reports whether server has been busy for minBusyDuration, at lastingRateFactor times the mean rate.
@@ -162,7 +173,10 @@ func (b *balancePass) trackBusyPeriod(server *balanceServer, meanRate float64) b
 		delete(b.busyPeriods, server.Id)
 		return false
 	}
-	period = busyPeriod{cmp.Or(period.startTime, b.Time), period.rateSum + server.rate, period.meanRateSum + meanRate}
+	period = busyPeriod{cmp.Or(period.startTime, b.Time), period.rateSum + server.rate, period.meanRateSum + meanRate, cmp.Or(period.nearlyFullTime, b.Time)}
+	if server.Saturation.PeakUtilization <= nearlyFullUtilization || server.Saturation.IsQueueing {
+		period.nearlyFullTime = time.Time{}
+	}
 	b.busyPeriods[server.Id] = period
 	return b.Time.Sub(period.startTime) >= minBusyDuration && period.rateSum > lastingRateFactor*period.meanRateSum
 }
