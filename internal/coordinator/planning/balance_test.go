@@ -362,6 +362,18 @@ func TestReliefOfALongNearlyFullServerEstimatesNoDemandAtFirst(t *testing.T) {
 	}
 }
 
+func TestIdleServersRelieveAMajorityThatQueues(t *testing.T) {
+	runSeeds(t, []int{12}, func(t *testing.T, s *simulation) {
+		for _, region := range s.addTable(1, 40*len(s.servers), 0.5*s.getCapacity(), 0) {
+			if region.Route.ServerId <= 7 {
+				region.offeredRate *= 2.2
+			}
+		}
+		s.runFor(reliefDuration)
+		require.Less(t, s.getMaxDemand(), 1.0)
+	})
+}
+
 func TestBusyServerWithoutAQueueKeepsAboutTheMeanLoad(t *testing.T) {
 	s := newSimulation(t, 1, 12, 0)
 	for _, region := range s.addTable(1, 40*len(s.servers), 0.68*s.getCapacity(), 0) {

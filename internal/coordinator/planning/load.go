@@ -27,6 +27,8 @@ const (
 	// The estimated excess is at most headroomFactor times the idle share of the cluster. A larger
 	// one would fill the receivers until the next server is saturated.
 	headroomFactor = 2
+	// While most servers queue, a relief needs minIdleShare of the cluster's capacity to be idle.
+	minIdleShare = 0.1
 	// While at most one server in delayingDivisor queues, one that delays its requests is saturated at any rate and utilization.
 	delayingDivisor = 10
 	// minSustainedShare of the rate of a saturated server must have lasted for two intervals.
@@ -93,7 +95,7 @@ func (r *Region) getSustainedRate() float64 { return min(r.RequestRate-r.SweepRa
 // last two. So neither a burst nor the order of the reports, when a load starts or ends, makes a server hot.
 func (b *balancePass) measureLoads() {
 	sustainedRates, displacedRates := make([]float64, len(b.servers)), make([]float64, len(b.servers))
-	var peakMean, servedRate, busyCoreCount, meanUtilization float64
+	var peakMean, servedRate, busyCoreCount, meanUtilization, saturatedUtilizationSum float64
 	var saturatedCount int
 	for index, server := range b.servers {
 		var previousRate float64
@@ -108,9 +110,11 @@ func (b *balancePass) measureLoads() {
 		servedRate, busyCoreCount = servedRate+server.rate, busyCoreCount+server.Saturation.Utilization*server.Saturation.ProcessorCount
 		server.scale, meanUtilization = 1, meanUtilization+server.Saturation.Utilization/float64(len(b.servers))
 		if server.Saturation.IsQueueing {
-			saturatedCount++
+			saturatedCount, saturatedUtilizationSum = saturatedCount+1, saturatedUtilizationSum+server.Saturation.Utilization
 		}
 	}
+	// If most servers queue and the others have little idle time, moves would only take more of the capacity.
+	lacksCapacity := 2*saturatedCount > len(b.servers) && meanUtilization >= (1-minIdleShare)*saturatedUtilizationSum/float64(saturatedCount)
 	b.coresPerRate = busyCoreCount / max(servedRate, minExcessRate)
 	for index, server := range b.servers {
 		sustainedRate := sustainedRates[index]
@@ -122,8 +126,7 @@ func (b *balancePass) measureLoads() {
 		isAtCapacity := sustainedRate > getSaturatedFactor(server.Saturation, meanUtilization)*peakMean || isLastinglyBusy
 		// Time that its host withholds lowers both its rate and its utilization. That usually ends, so it is no measure of its capacity.
 		isStarved := !isAtCapacity && server.Saturation.IsDelaying && saturatedCount <= max(1, len(b.servers)/delayingDivisor)
-		// If most servers queue, the cluster lacks capacity, and moves would only take more of it.
-		server.isSaturated = 2*saturatedCount <= len(b.servers) && sustainedRate > max(minExcessRate, minSustainedShare*server.rate) &&
+		server.isSaturated = !lacksCapacity && sustainedRate > max(minExcessRate, minSustainedShare*server.rate) &&
 			(isAtCapacity || isStarved) && !b.isSaturationOutdated(server)
 		// Regions that are to return leave by themselves, so only saturation is a reason to move others in their place.
 		server.isHot = server.isSaturated || sustainedRate-displacedRates[index] > max(hotRateFactor*peakMean, peakMean+minExcessRate)
