@@ -329,6 +329,39 @@ func TestLateAcceptanceOfALossDropsNothing(t *testing.T) {
 	})
 }
 
+func TestLateAcceptanceOfALossDropsNoFileThatTheSameDisksLackLater(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		names := slices.Sorted(maps.Keys(f.Servers))
+		f.restartOnDisks(names, nil)
+		time.Sleep(10 * time.Second)
+		request := &pb.AdminRequest{Operation: &pb.AdminRequest_DeclareGone{DeclareGone: &pb.DeclareGone{Names: names, AcceptDataLoss: true}}}
+		_, err := f.callAdmin(request)
+		require.NoError(t, err)
+		f.waitUntilHealthy()
+		f.writeRows("after the loss")
+		require.NoError(t, f.table.Flush(t.Context()))
+		completeDisks := map[string]*memfs.FS{}
+		for _, name := range names {
+			completeDisks[name] = f.Disks[name].Clone()
+			fileNames, err := f.Disks[name].ListDirectory(memcluster.DataDirectory + "/files")
+			require.NoError(t, err)
+			for _, fileName := range fileNames {
+				require.NoError(t, f.Disks[name].RemoveFile(memcluster.DataDirectory+"/files/"+fileName))
+			}
+		}
+		for _, name := range names {
+			f.KillServer(name)
+		}
+		f.restartOnDisks(names, maps.Clone(f.Disks))
+		time.Sleep(10 * time.Second)
+		_, _ = f.callAdmin(request) // Nobody receives the reply to a late attempt.
+		f.restartOnDisks(names, completeDisks)
+		f.waitUntilHealthy()
+		f.requireRows()
+	})
+}
+
 func TestAcceptedLossRemovesFilesOfARegionWhoseLogIsAwaited(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
 		f.pauseBalancer()

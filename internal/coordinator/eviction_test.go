@@ -56,7 +56,7 @@ func TestSlowServerIsNotFencedWhileEveryOtherServerIsDrained(t *testing.T) {
 		f.waitUntil("it has every region", func() bool { return f.countRoutesOf("server-2") == 12 })
 		defer f.injectLatency(latencyFaults["throttle"], "server-2")()
 		f.waitUntil("it is slow", func() bool { return slices.Equal(f.listSlowServers(), []string{"server-2"}) })
-		time.Sleep(10 * time.Second)
+		time.Sleep(30 * time.Second) // An eviction first awaits the standbys for up to 15 s.
 		require.Zero(t, f.getLeaderCounters().FenceCount.Load())
 		f.requireRows()
 	})

@@ -87,7 +87,12 @@ func TestNoLeaderOrServerActsBelowTheOldestVersion(t *testing.T) {
 		for _, name := range coordinatorNames {
 			f.StartCoordinator(name)
 		}
-		time.Sleep(10 * time.Second)
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			for name, running := range f.Coordinators {
+				require.False(t, running.HasLeader(), name)
+			}
+		}
 		servers, err := store.ListServers(t.Context())
 		require.NoError(t, err)
 		for index, server := range servers {

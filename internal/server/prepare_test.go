@@ -34,3 +34,11 @@ func TestAnnouncedManifestBelongsToOneEpochAndIncarnation(t *testing.T) {
 		require.False(t, isFound, "route=%v", recovered)
 	}
 }
+
+func TestAnnouncedManifestKeepsItsInheritedLogs(t *testing.T) {
+	route := &pb.Route{RegionId: 1, MoveId: 7, Epoch: 2, Incarnation: 10}
+	manifest := &pb.Manifest{Logs: []*pb.LogSource{{Incarnation: 9, Epoch: 1}}}
+	n := &incarnation{id: 10, prepared: map[uint64]*preparedRegion{1: {announcedRoute: route, manifest: manifest}}}
+	stored, _ := n.findAnnouncedRegion(route)
+	require.EqualExportedValues(t, []*pb.LogSource{{Incarnation: 9, Epoch: 1}, {Incarnation: 10, Epoch: 2}}, stored.Manifest.Logs)
+}

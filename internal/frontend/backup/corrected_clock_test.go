@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 )
 
@@ -107,6 +108,19 @@ func (f fixture) expireCellBeforeBackwardStep() {
 	f.coverPastInstants()
 	f.stepClusterTime(0)
 	f.coverPastInstants()
+}
+
+func TestExpiryBoundAfterABackwardStepIsTheTimeBeforeIt(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.stepClusterTime(10 * time.Minute)
+		before, err := consumer.GetClusterTime(f.Context(), f.client, "")
+		require.NoError(f, err)
+		f.stepClusterTime(0)
+		after, err := consumer.GetClusterTime(f.Context(), f.client, "")
+		require.NoError(f, err)
+		require.Less(f, after.UnixMicroseconds, before.UnixMicroseconds)
+		require.GreaterOrEqual(f, after.ExpiryBound.MaxExpiryTime, before.UnixMicroseconds)
+	})
 }
 
 func TestLatestStateAfterABackwardStepHasNoCellThatExpiredBeforeIt(t *testing.T) {

@@ -91,7 +91,7 @@ func TestWriteWithoutACookieIsRefusedIfItsResendCanMissTheRecords(t *testing.T) 
 		}{
 			{f.dialBalancedGateway("balanced"), t.Context(), "--exclusive-address balancer:3"},
 			{exclusive, withProxyHeader(t.Context()), "HTTP/2 proxy"},
-			{f.dialHTTP2Proxy("grpc-python/1.76.0 grpc-c/51.0.0"), t.Context(), "HTTP/2 proxy"},
+			{f.dialHTTP2Proxy("grpc-python/1.76.0 grpc-c/51.0.0"), t.Context(), "it connects through an HTTP/2 proxy"},
 			{dialGateway("pod", Config{StateLifetime: StateOutlivesLoopbackCallers}), t.Context(), "--state-dir"},
 			{dialGateway("container", Config{StateLifetime: StateOutlivesNoCaller}), t.Context(), "--state-dir"},
 		} {

@@ -44,3 +44,13 @@ func TestCursorBeforeABatchSkipsOnlyTimesWithoutChanges(t *testing.T) {
 	}}
 	require.Equal(t, encodeToken(expected), encodeToken(findCursorBefore(previous, batch)))
 }
+
+func TestTokenPassesNoUnreadTimeOfARangeThatAChangeSpans(t *testing.T) {
+	newCursor := func(leftTime int64, leftIndex uint64, rightTime int64) client.ChangeCursor {
+		return client.ChangeCursor{Positions: []client.ChangePosition{
+			{Keys: client.Range{End: []byte("m")}, Time: leftTime, Index: leftIndex}, {Keys: client.Range{Start: []byte("m")}, Time: rightTime},
+		}}
+	}
+	batch := &client.ChangeBatch{Cursor: newCursor(90, 0, 15), Changes: []client.Change{{Kind: client.ChangeFamilies, Time: 20}, {Key: []byte("a"), Time: 80}}}
+	require.Equal(t, encodeToken(newCursor(19, 1, 15)), encodeToken(findCursorAfter(newCursor(10, 0, 11), batch, 0)))
+}

@@ -72,8 +72,10 @@ func TestWriteWithoutACookieIsRefusedOnAnUndeclaredPath(t *testing.T) {
 		requireStatus(t, codes.FailedPrecondition, "--exclusive-address remote:3", remote.mutateRow(t.Context(), "k1", putText))
 		requireStatus(t, codes.FailedPrecondition, "HTTP/2 proxy", local.mutateRow(withPythonHeader(t.Context()), "k1", putText))
 		requireStatus(t, codes.FailedPrecondition, "--exclusive-address local:3", local.mutateRow(t.Context(), "k1", putText))
+		withLanguage := metadata.AppendToOutgoingContext(t.Context(), clientHeader, "gl-go/1.25.0")
+		requireStatus(t, codes.FailedPrecondition, "may reach other gateways", remote.mutateRow(withLanguage, "k1", putText))
 		require.Empty(t, f.readValues(t, ""))
-		require.NoError(t, local.mutateRow(metadata.AppendToOutgoingContext(t.Context(), clientHeader, "gl-go/1.25.0"), "k1", putText))
+		require.NoError(t, local.mutateRow(withLanguage, "k1", putText))
 	})
 }
 

@@ -46,3 +46,17 @@ func TestIDSetAgreesWithAMap(t *testing.T) {
 		}
 	}
 }
+
+func TestIDThatIsTooFarAheadToBeRetainedIsRefused(t *testing.T) {
+	const now = 1 << 50
+	for extraLead, isRefused := range map[int64]bool{0: false, 1: true} {
+		var id row.RequestID
+		binary.BigEndian.PutUint64(id[:], uint64(now+maxRetainedLead.Microseconds()+extraLead))
+		_, _, err := new(Table).FindResult(id, now)
+		if isRefused {
+			require.Equal(t, &StaleRequestError{RegionTime: now}, err)
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}

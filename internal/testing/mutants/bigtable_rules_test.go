@@ -36,7 +36,7 @@ var bigtableMutants = []mutant{
 	{
 		"change stream: a token does not pass what was read of a region",
 		"frontend/bigtable/change_token.go", "next = slices.MinFunc([]change.Position{next, getNextPosition(after[0])}, change.Position.Compare)", "",
-		"frontend/bigtable", "EveryTokenResumes",
+		"frontend/bigtable", "TokenPassesNoUnreadTime",
 	},
 	{
 		"change stream: the drop of a family ends the stream",

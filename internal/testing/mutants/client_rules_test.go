@@ -5,7 +5,7 @@ func init() {
 		{
 			"an id that could not be retained is refused",
 			"storage/dedup/horizon.go", "return h.checkLead(issueTime, now, maxRetainedLead)", "return nil",
-			"storage/region", "RequestIDAppliesOnceAtAnyLead",
+			"storage/dedup", "TooFarAheadToBeRetained",
 		},
 		{
 			"an accepted id in a forgotten range is stored",

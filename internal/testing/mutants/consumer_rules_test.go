@@ -15,7 +15,7 @@ var consumerMutants = []mutant{
 	},
 	{
 		"a change of a copy's families or token needs its token",
-		"coordinator/schema.go", "if changesDefinition || alter.WriterToken != 0 || newToken != 0 || alter.MinSourceClock != 0 {", "if false {",
+		"coordinator/schema.go", "if changesDefinition || alter.WriterToken != 0 || newToken != 0 || alter.MinSourceClock != 0 {", "if changesDefinition && false {",
 		"frontend/replicate", "EarlierWriterChangesNothing",
 	},
 	{
@@ -46,7 +46,7 @@ var consumerMutants = []mutant{
 	},
 	{
 		"a repeated round deletes no range after its rows",
-		"frontend/replicate/round.go", "if !w.progress.HasAppliedRanges {", "if true {",
+		"frontend/replicate/round.go", "end := w.progress.Pending", "end := w.progress.Pending; w.progress.HasAppliedRanges = false",
 		"frontend/replicate", "RepeatedRoundShowsNoEarlierState",
 	},
 	{

@@ -3,6 +3,7 @@
 package mutants_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -66,11 +67,11 @@ func TestTestsFailWithoutTheRule(t *testing.T) {
 			require.NoError(t, os.WriteFile(editedPath, content, 0o600))
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
-			// A mutant that does not compile prints no failed test.
+			// A mutant that does not compile prints no failed test, and a panic under synctest does not either.
 			output, _ = m.runTests(t, "-overlay="+overlayPath)
-			failure := regexp.MustCompile(`(?m)^--- FAIL: (\S+)`).FindStringSubmatch(output)
+			failure := regexp.MustCompile(`(?m)^(?:--- FAIL: (\S+)|panic: runtime error.*)`).FindStringSubmatch(output)
 			require.NotNil(t, failure, "no test fails without the rule:\n%s", output)
-			t.Log("detected by", failure[1])
+			t.Log("detected by", cmp.Or(failure[1], failure[0]))
 		})
 	}
 }

@@ -56,7 +56,7 @@ var recoveryMutants = []mutant{
 	{
 		"a tail in one rack is incomplete beside a silent second rack",
 		"replication/wal/tail.go", "r.newRing().IsConfinedToOneRack(holders)", "len(r.listFailedDisks()) > 0 && r.newRing().IsConfinedToOneRack(holders)",
-		"replication/wal", "SilentSecondRack",
+		"replication/wal", "UndecidedUntilTheSilentRackIsDown",
 	},
 	{
 		"a plain declaration records no loss",

@@ -41,7 +41,7 @@ var takeoverMutants = []mutant{
 	{
 		"takeover: the announced manifest keeps the inherited logs",
 		"server/prepare.go", "append(manifest.Logs, &pb.LogSource", "append(manifest.Logs[:0], &pb.LogSource",
-		"server", "SuccessorThatDiesAfterItsFirst",
+		"server", "SuccessorThatDiesAfterItsFirst|KeepsItsInheritedLogs",
 	},
 	{
 		"takeover: an activation names the epoch",

@@ -41,7 +41,7 @@ var timeMutants = []mutant{
 	{
 		"a backward step outside a freeze bounds the TTL clocks",
 		"frontend/consumer/clocks.go", "cmp.Or(step.FreezeTime, step.FromMicroseconds)", "step.FreezeTime",
-		"frontend/backup", "LatestStateAfterABackwardStep",
+		"frontend/backup", "ExpiryBoundAfterABackwardStep",
 	},
 	{
 		"a bound of the TTL clocks holds for no backup that precedes the outage",
