@@ -93,6 +93,15 @@ type balanceStep struct {
 	startsPass bool
 }
 
+func newMoveRequest(planner *planning.Planner, move planning.Move) *pb.MoveRegionRequest {
+	request := &pb.MoveRegionRequest{ReplicaServerIds: move.ReplicaIDs, KeepsReplicas: move.KeepsReplicas}
+	if move.KeepsReplicas && move.GetHomeID() == move.Target.Id {
+		// An owner of release 0.6.0 makes an ordinary move, which needs live replicas. A later one reads only the first.
+		request.ReplicaServerIds = planner.SelectCopyset(move.Target.Id, move.ReplicaIDs, move.Region.Route.RegionId)
+	}
+	return request
+}
+
 // registerSteps adds the steps to pendingSteps, and returns them by server.
 func (b *balancer) registerSteps(planner *planning.Planner, plan planning.BalancePlan, pairs []planning.RegionPair) map[uint64][]balanceStep {
 	stepsByServer := map[uint64][]balanceStep{}
@@ -117,11 +126,7 @@ func (b *balancer) registerSteps(planner *planning.Planner, plan planning.Balanc
 			if slotsBySource[move.Region.OwnerID] == nil {
 				slotsBySource[move.Region.OwnerID] = make(chan struct{}, slotCount)
 			}
-			slots, request := slotsBySource[move.Region.OwnerID], &pb.MoveRegionRequest{ReplicaServerIds: move.ReplicaIDs, KeepsReplicas: keepsReplicas}
-			if keepsReplicas && move.GetHomeID() == move.Target.Id {
-				// An owner of release 0.6.0 makes an ordinary move, which needs live replicas. A later one reads only the first.
-				request.ReplicaServerIds = planner.SelectCopyset(move.Target.Id, move.ReplicaIDs, move.Region.Route.RegionId)
-			}
+			slots, request := slotsBySource[move.Region.OwnerID], newMoveRequest(planner, move)
 			addStep(balanceStep{serverID: move.Target.Id, homeID: move.GetHomeID(), copyingIDs: move.ListCopyingServers(), execute: func() error {
 				slots <- struct{}{}
 				defer func() { <-slots }()

@@ -167,7 +167,7 @@ func (s *simulation) runPass() planning.BalancePlan {
 	}
 	for _, move := range plan.Moves {
 		region := regionsByID[move.Region.Route.RegionId]
-		require.False(s.t, region.IsPinned && move.GetHomeID() != region.HomeID)
+		require.False(s.t, region.IsPinned && (!move.KeepsReplicas || move.GetHomeID() != region.HomeID))
 		if region.homeID = move.GetHomeID(); region.homeID == move.Target.Id {
 			region.homeID = 0
 		}

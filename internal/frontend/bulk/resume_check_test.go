@@ -86,6 +86,10 @@ func TestCheckpointOfOtherParserVersionIsRefused(t *testing.T) {
 			require.NoError(f, table.Drop(f.Context()))
 			require.NoError(f, table.Undrop(f.Context()))
 		}
+		// Release 0.4.0 records neither the parser's version nor the table's name.
+		require.NoError(f, os.WriteFile(oldPath, []byte(`{"version":2,"parts":[{"complete":false,"mutation_count":2,"pending":null}]}`), 0o600))
+		_, err = importText(f.Context(), table, options, resumedInput)
+		require.ErrorContains(f, err, "another release began an import")
 		_, err = importText(f.Context(), f.createTable("other"), options, resumedInput)
 		require.NoError(f, err)
 		require.Equal(f, []string{"a m:x=new", "b m:x=new", "c m:x=other"}, f.formatRows(table))
