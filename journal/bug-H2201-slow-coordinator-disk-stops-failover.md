@@ -1,8 +1,12 @@
 # H2201: with one slow disk, or slow links, a majority of the coordinators elects no leader, and no failover runs
 
-Status: open. No fix has been tried.
+Status: fixed, for syncs and round trips under a second.
 
 - **Found by:** a model that tested 0.6.0.
-- **Symptom:** With one slow disk, or slow links, a majority of the coordinators elects no leader, and no failover runs.
-- **Cause,** in that model's words, with the line numbers of 0.6.0: the election timeout is fixed at 300 to 600 ms, with no backoff and no setting (internal/cluster/metastore/etcd/instance.go:28-30, :136). A vote needs a sync at the candidate, a round trip and a sync at the voter, so every election times out before it ends. A coordinator's disk counts as impaired only after 5 s (internal/base/diskprobe/diskprobe.go:23), so the slow follower counts for `status` and `check-stop`. The gate's poll is also fixed, at 500 ms (etcd/poll.go:16), which gives the wrong advice. Not H2008: no packet is lost, and service returns at once with the latency. K14 is about overloaded leaders at 1,000 servers.
-- **Test:** The script `failover/slow-coordinator-disk-stops-failover`, which is expected to fail.
+- **Symptom:** A follower's disk took 0.5 or 0.8 s for a cache flush, and the leader crashed; or the coordinators had a round trip of 400 ms. No failover ran while that lasted. `status` was `healthy` before the crash, and afterwards asked to reconnect coordinators that answered.
+- **Cause:** The election timeout was fixed at 300 to 600 ms, below the two syncs and the round trip of a vote. The timeouts of polls, link probes and admissions were fixed too.
+- **Fix:** An election raises the timeout to four times the measured latency of a commit, and repeated ones double it. The other timeouts follow the measured round trip or double. A slow disk gets fewer syncs that no commit needs, and one that takes a second is impaired in `status` and `check-stop`. [The design and its measurements](slow-coordinators.md).
+- **Rejected:** A longer fixed timeout, which delays every failover after a leader's crash.
+- **Cost:** While the timeout is raised, the next election takes up to 10 s, and a lost coordinator keeps its vote for 30 s. Each coordinator opens one more connection a second to each other.
+- **Limit:** At 1.5 s a flush, the failover took 83 s. No connection opens at a round trip of a second, so such nodes do not reach each other.
+- **Test:** `etcd/election_timeout_test.go`, with two mutants. No regular test has a disk on which etcd itself is slow; that needs a block device.

@@ -21,6 +21,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
@@ -71,6 +72,8 @@ type Coordinator struct {
 	logs       wal.Environment
 	counters   Counters
 	timeKeeper *clustertime.Keeper
+	// steps is nil if the member cannot hand over its leadership.
+	steps *stepMeter
 	// leader is nil on a follower.
 	leader atomic.Pointer[leader]
 
@@ -147,6 +150,10 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 	grantor.Register(config.PeerServer)
 	metastore.RegisterHandlers(config.PeerServer, config.Metastore)
 	c.registerHandlers(config.PeerServer)
+	if member, canTransfer := config.Metastore.(transferringMember); canTransfer {
+		c.steps = &stepMeter{member: member, prober: &speedMonitor{tracker: tracker, logPool: c.logs.Pool, caller: &serverCaller{tracker: tracker, pool: c.pool}}}
+		noderpc.MeasureSteps.Handle(config.PeerServer, c.steps.handleMeasureSteps)
+	}
 
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	runGrantor := func(ctx context.Context) {
@@ -220,6 +227,9 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 		if c.tracker.mirror.Sync(termCtx) == nil && c.tracker.waitUntil(termCtx, c.tracker.hasSupportedVersion) == nil {
 			leader := newLeader(termCtx, c)
 			c.leader.Store(leader)
+			if c.steps != nil {
+				leader.tasks.goroutines.Go(func() { c.monitorOwnSpeed(termCtx) })
+			}
 			leader.runTerm()
 			c.leader.Store(nil)
 		}

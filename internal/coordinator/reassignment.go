@@ -118,7 +118,9 @@ func (r *reassignment) finalizeLog(ctx context.Context) bool {
 	if r.progress.isLogRecovered {
 		return true
 	}
-	err := wal.Recover(ctx, r.recovery.logs, r.incarnation)
+	logs := r.recovery.logs
+	logs.LiveInspectTimeout = min(2*time.Since(r.progress.startTime), unreachableTimeout) // A slow link would fail every attempt.
+	err := wal.Recover(ctx, logs, r.incarnation)
 	if current := r.convertLogError(ctx, err); current.description != "" {
 		r.setBlocker(current)
 	}

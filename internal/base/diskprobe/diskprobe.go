@@ -21,19 +21,26 @@ const (
 	FileName = "disk-probe"
 	// StallTimeout is the age at which an unfinished write is a failure.
 	StallTimeout = 5 * time.Second
-	interval     = time.Second
+	// A disk is slow after minSlowCount consecutive writes of SlowLatency.
+	SlowLatency, minSlowCount = time.Second, 3
+	interval                  = time.Second
 )
 
 // Probe syncs one byte every second. The zero value reports no failure.
 type Probe struct {
 	// MinFreeBytes, unless zero, is the free space below which the disk is full. Set it before Run.
 	MinFreeBytes int64
+	// PauseFactor times the duration of a write, at most StallTimeout, precedes the wait for the next one. Set it before Run.
+	PauseFactor time.Duration
 
 	isFull atomic.Bool
 	mutex  sync.Mutex
 	// startTime is that of the write in progress, or zero.
-	startTime time.Time
-	lastErr   error
+	startTime   time.Time
+	lastErr     error
+	lastLatency time.Duration
+	// slowCount counts the consecutive writes of SlowLatency or more.
+	slowCount int
 }
 
 // Run probes directory until ctx ends. A full disk is no failure: it still takes writes to reserved space.
@@ -52,8 +59,14 @@ func (p *Probe) Run(ctx context.Context, disk vfs.FS, directory string) {
 		}
 		p.isFull.Store(isFull)
 		p.mutex.Lock()
-		p.startTime, p.lastErr = time.Time{}, err
+		p.startTime, p.lastErr, p.lastLatency = time.Time{}, err, time.Since(p.startTime)
+		if p.slowCount++; p.lastLatency < SlowLatency {
+			p.slowCount = 0
+		}
 		p.mutex.Unlock()
+		if p.PauseFactor > 0 && err == nil {
+			clock.Sleep(ctx, min(p.PauseFactor*p.GetLatency(), StallTimeout))
+		}
 	}
 }
 
@@ -74,6 +87,23 @@ func syncByte(disk vfs.FS, path string) error {
 
 // IsFull reports whether the last probe found no space, or under MinFreeBytes.
 func (p *Probe) IsFull() bool { return p.isFull.Load() }
+
+// GetLatency returns the duration of the last write, or the age of the one in progress if that is longer.
+func (p *Probe) GetLatency() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.startTime.IsZero() {
+		return p.lastLatency
+	}
+	return max(p.lastLatency, time.Since(p.startTime))
+}
+
+// IsSlow reports whether the last writes have all taken SlowLatency or more.
+func (p *Probe) IsSlow() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.slowCount >= minSlowCount
+}
 
 // GetImpairment says why the disk takes no writes, or returns "".
 func (p *Probe) GetImpairment() string {

@@ -18,6 +18,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
+// localReadHedgeDelay is when a confirmation also reads through the other coordinators. A member with a slow disk applies a fence many syncs late.
+const localReadHedgeDelay = 500 * time.Millisecond
+
 // GrantorConfig configures a Grantor.
 type GrantorConfig struct {
 	// HasCluster, unless nil, reports whether the coordinator knows its cluster's id.
@@ -198,7 +201,13 @@ func (g *Grantor) confirmExpiry(ctx context.Context, request *pb.IncarnationList
 
 	// The read proves that the fence precedes any claim by a replacement,
 	// which therefore never grants to these incarnations.
-	result, err := metastore.CommitTxn(ctx, g.config.LocalMember, txn)
+	result, err := syncutil.CallHedged(ctx, localReadHedgeDelay,
+		func(ctx context.Context) (*metastore.TxnResult, error) {
+			return metastore.CommitTxn(ctx, g.config.LocalMember, txn)
+		},
+		func(ctx context.Context) (*metastore.TxnResult, error) {
+			return metastore.CommitTxn(ctx, g.config.Metastore, txn)
+		})
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,7 @@ const (
 	MethodGetCatalogVersion  Method = 44
 	MethodListRepairParts    Method = 45
 	MethodGetOwnStatus       Method = 47
+	MethodMeasureSteps       Method = 63
 )
 
 // Calls from the leader to a server, in package noderpc.

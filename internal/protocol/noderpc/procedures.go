@@ -37,6 +37,8 @@ var (
 	ListRepairParts = rpc.Procedure[*pb.ListRepairPartsRequest, *pb.ListRepairPartsResponse]{Method: rpc.MethodListRepairParts}
 	// CheckLeader fails with rpc.CodeNotLeader on a follower.
 	CheckLeader = rpc.Procedure[*pb.Empty, *pb.Empty]{Method: rpc.MethodCheckLeader}
+	// MeasureSteps lets the leader compare its speed with that of a follower. Releases up to 0.6.0 refuse it.
+	MeasureSteps = rpc.Procedure[*pb.MeasureStepsRequest, *pb.MeasureStepsResponse]{Method: rpc.MethodMeasureSteps}
 	// Admin returns when the operation is complete. It fails with
 	// rpc.CodeNotLeader on a follower.
 	Admin = rpc.Procedure[*pb.AdminRequest, *pb.AdminResponse]{Method: rpc.MethodLeaderAdmin}

@@ -1722,6 +1722,97 @@ func (x *ProbeServerRequest) GetProbedServerId() uint64 {
 	return 0
 }
 
+// MeasureStepsRequest asks a follower how fast it would recover servers.
+type MeasureStepsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The live incarnations that it probes for a second; at most 8.
+	Incarnations  []uint64 `protobuf:"varint,1,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasureStepsRequest) Reset() {
+	*x = MeasureStepsRequest{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureStepsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureStepsRequest) ProtoMessage() {}
+
+func (x *MeasureStepsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureStepsRequest.ProtoReflect.Descriptor instead.
+func (*MeasureStepsRequest) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *MeasureStepsRequest) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+// MeasureStepsResponse has, for each incarnation, the mean latency of a probe plus that of a commit.
+type MeasureStepsResponse struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	LatencyMicroseconds []uint64               `protobuf:"varint,1,rep,packed,name=latency_microseconds,json=latencyMicroseconds,proto3" json:"latency_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *MeasureStepsResponse) Reset() {
+	*x = MeasureStepsResponse{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureStepsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureStepsResponse) ProtoMessage() {}
+
+func (x *MeasureStepsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureStepsResponse.ProtoReflect.Descriptor instead.
+func (*MeasureStepsResponse) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *MeasureStepsResponse) GetLatencyMicroseconds() []uint64 {
+	if x != nil {
+		return x.LatencyMicroseconds
+	}
+	return nil
+}
+
 // ProbeServerResponse has cumulative counts of the process's work.
 type ProbeServerResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1745,7 +1836,7 @@ type ProbeServerResponse struct {
 
 func (x *ProbeServerResponse) Reset() {
 	*x = ProbeServerResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[20]
+	mi := &file_regiondb_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1848,7 @@ func (x *ProbeServerResponse) String() string {
 func (*ProbeServerResponse) ProtoMessage() {}
 
 func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[20]
+	mi := &file_regiondb_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1861,7 @@ func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeServerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeServerResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProbeServerResponse) GetSyncMicroseconds() uint64 {
@@ -1847,7 +1938,7 @@ type ListFileReferencesRequest struct {
 
 func (x *ListFileReferencesRequest) Reset() {
 	*x = ListFileReferencesRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[21]
+	mi := &file_regiondb_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1950,7 @@ func (x *ListFileReferencesRequest) String() string {
 func (*ListFileReferencesRequest) ProtoMessage() {}
 
 func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[21]
+	mi := &file_regiondb_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1963,7 @@ func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListFileReferencesRequest) GetServerId() uint64 {
@@ -1891,7 +1982,7 @@ type ListFileReferencesResponse struct {
 
 func (x *ListFileReferencesResponse) Reset() {
 	*x = ListFileReferencesResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[22]
+	mi := &file_regiondb_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1994,7 @@ func (x *ListFileReferencesResponse) String() string {
 func (*ListFileReferencesResponse) ProtoMessage() {}
 
 func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[22]
+	mi := &file_regiondb_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2007,7 @@ func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListFileReferencesResponse) GetFiles() []*StoredFile {
@@ -2091,7 +2182,11 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\x12&\n" +
 	"\x0fload_core_count\x18\x03 \x01(\x01R\rloadCoreCount\x12+\n" +
 	"\x11load_milliseconds\x18\x04 \x01(\rR\x10loadMilliseconds\x12(\n" +
-	"\x10probed_server_id\x18\x05 \x01(\x04R\x0eprobedServerId\"\xa0\x03\n" +
+	"\x10probed_server_id\x18\x05 \x01(\x04R\x0eprobedServerId\"9\n" +
+	"\x13MeasureStepsRequest\x12\"\n" +
+	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"I\n" +
+	"\x14MeasureStepsResponse\x121\n" +
+	"\x14latency_microseconds\x18\x01 \x03(\x04R\x13latencyMicroseconds\"\xa0\x03\n" +
 	"\x13ProbeServerResponse\x12+\n" +
 	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\x12)\n" +
 	"\x10cpu_microseconds\x18\x02 \x01(\x04R\x0fcpuMicroseconds\x12#\n" +
@@ -2120,7 +2215,7 @@ func file_regiondb_v1_control_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_control_proto_rawDescData
 }
 
-var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_regiondb_v1_control_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: regiondb.v1.Empty
 	(*PollCatalogRequest)(nil),         // 1: regiondb.v1.PollCatalogRequest
@@ -2142,25 +2237,27 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	(*CompactionReport)(nil),           // 17: regiondb.v1.CompactionReport
 	(*LatencyHistogram)(nil),           // 18: regiondb.v1.LatencyHistogram
 	(*ProbeServerRequest)(nil),         // 19: regiondb.v1.ProbeServerRequest
-	(*ProbeServerResponse)(nil),        // 20: regiondb.v1.ProbeServerResponse
-	(*ListFileReferencesRequest)(nil),  // 21: regiondb.v1.ListFileReferencesRequest
-	(*ListFileReferencesResponse)(nil), // 22: regiondb.v1.ListFileReferencesResponse
-	nil,                                // 23: regiondb.v1.ServerReport.OpenErrorsEntry
-	nil,                                // 24: regiondb.v1.ServerReport.LatenciesEntry
-	nil,                                // 25: regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	(*Route)(nil),                      // 26: regiondb.v1.Route
-	(*Manifest)(nil),                   // 27: regiondb.v1.Manifest
-	(*LogState)(nil),                   // 28: regiondb.v1.LogState
-	(*ClientUsage)(nil),                // 29: regiondb.v1.ClientUsage
-	(*StoredFile)(nil),                 // 30: regiondb.v1.StoredFile
+	(*MeasureStepsRequest)(nil),        // 20: regiondb.v1.MeasureStepsRequest
+	(*MeasureStepsResponse)(nil),       // 21: regiondb.v1.MeasureStepsResponse
+	(*ProbeServerResponse)(nil),        // 22: regiondb.v1.ProbeServerResponse
+	(*ListFileReferencesRequest)(nil),  // 23: regiondb.v1.ListFileReferencesRequest
+	(*ListFileReferencesResponse)(nil), // 24: regiondb.v1.ListFileReferencesResponse
+	nil,                                // 25: regiondb.v1.ServerReport.OpenErrorsEntry
+	nil,                                // 26: regiondb.v1.ServerReport.LatenciesEntry
+	nil,                                // 27: regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	(*Route)(nil),                      // 28: regiondb.v1.Route
+	(*Manifest)(nil),                   // 29: regiondb.v1.Manifest
+	(*LogState)(nil),                   // 30: regiondb.v1.LogState
+	(*ClientUsage)(nil),                // 31: regiondb.v1.ClientUsage
+	(*StoredFile)(nil),                 // 32: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
-	26, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
-	27, // 1: regiondb.v1.PrepareRegionsRequest.manifest:type_name -> regiondb.v1.Manifest
+	28, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
+	29, // 1: regiondb.v1.PrepareRegionsRequest.manifest:type_name -> regiondb.v1.Manifest
 	4,  // 2: regiondb.v1.PrepareRegionsRequest.takeover:type_name -> regiondb.v1.Takeover
-	28, // 3: regiondb.v1.Takeover.final_log:type_name -> regiondb.v1.LogState
-	26, // 4: regiondb.v1.Takeover.routes:type_name -> regiondb.v1.Route
-	27, // 5: regiondb.v1.Takeover.manifests:type_name -> regiondb.v1.Manifest
+	30, // 3: regiondb.v1.Takeover.final_log:type_name -> regiondb.v1.LogState
+	28, // 4: regiondb.v1.Takeover.routes:type_name -> regiondb.v1.Route
+	29, // 5: regiondb.v1.Takeover.manifests:type_name -> regiondb.v1.Manifest
 	2,  // 6: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 7: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 8: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
@@ -2172,14 +2269,14 @@ var file_regiondb_v1_control_proto_depIdxs = []int32{
 	11, // 14: regiondb.v1.RegionReport.key_distribution:type_name -> regiondb.v1.KeyDistribution
 	2,  // 15: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
 	10, // 16: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	23, // 17: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	24, // 18: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
-	29, // 19: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	25, // 17: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	26, // 18: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
+	31, // 19: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
 	15, // 20: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
 	16, // 21: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
 	12, // 22: regiondb.v1.ServerReport.saturation:type_name -> regiondb.v1.SaturationReport
-	25, // 23: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	30, // 24: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	27, // 23: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	32, // 24: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
 	18, // 25: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
@@ -2202,7 +2299,7 @@ func file_regiondb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_control_proto_rawDesc), len(file_regiondb_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

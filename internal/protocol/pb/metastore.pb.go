@@ -773,8 +773,10 @@ type GateReport struct {
 	// because its checkpoint is stale. Zero otherwise, and from release 0.5.0.
 	UnverifiedTerm  uint64 `protobuf:"varint,26,opt,name=unverified_term,json=unverifiedTerm,proto3" json:"unverified_term,omitempty"`
 	UnverifiedIndex uint64 `protobuf:"varint,27,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latency of the member's disk probe. Zero up to release 0.6.0.
+	SyncMicroseconds uint64 `protobuf:"varint,28,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GateReport) Reset() {
@@ -985,6 +987,13 @@ func (x *GateReport) GetUnverifiedTerm() uint64 {
 func (x *GateReport) GetUnverifiedIndex() uint64 {
 	if x != nil {
 		return x.UnverifiedIndex
+	}
+	return 0
+}
+
+func (x *GateReport) GetSyncMicroseconds() uint64 {
+	if x != nil {
+		return x.SyncMicroseconds
 	}
 	return 0
 }
@@ -1376,7 +1385,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\x12+\n" +
 	"\x11checksum_revision\x18\n" +
 	" \x01(\x03R\x10checksumRevision\x12\x18\n" +
-	"\apadding\x18\v \x01(\fR\apadding\"\x93\a\n" +
+	"\apadding\x18\v \x01(\fR\apadding\"\xc0\a\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
@@ -1411,7 +1420,8 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\x10reaches_majority\x18\x18 \x01(\bR\x0freachesMajority\x12\x18\n" +
 	"\apadding\x18\x19 \x01(\fR\apadding\x12'\n" +
 	"\x0funverified_term\x18\x1a \x01(\x04R\x0eunverifiedTerm\x12)\n" +
-	"\x10unverified_index\x18\x1b \x01(\x04R\x0funverifiedIndexB\r\n" +
+	"\x10unverified_index\x18\x1b \x01(\x04R\x0funverifiedIndex\x12+\n" +
+	"\x11sync_microseconds\x18\x1c \x01(\x04R\x10syncMicrosecondsB\r\n" +
 	"\v_cluster_idB\v\n" +
 	"\t_checksumJ\x04\b\b\x10\t\"\xc7\x01\n" +
 	"\x13MetastoreCheckpoint\x12)\n" +

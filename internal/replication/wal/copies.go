@@ -64,7 +64,11 @@ func (c *copySet) startInspections(ctx context.Context, serverIDs []uint64, seal
 	hasSurrendered := c.HasSurrendered != nil && c.HasSurrendered(c.incarnation)
 	for _, serverID := range serverIDs {
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+			timeout := inspectTimeout
+			if c.Directory.GetServer(serverID).GetLive() {
+				timeout = max(timeout, c.LiveInspectTimeout)
+			}
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			result := inspection{serverID: serverID, inventory: knownInventory{isReported: true}}
 			var client *rpc.Client

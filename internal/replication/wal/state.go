@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,8 @@ type Environment struct {
 	Background *background.Budget
 	// HasSurrendered, unless nil, reports a surrender that is known. A seal then waits for no lease.
 	HasSurrendered func(incarnation uint64) bool
+	// LiveInspectTimeout is how long a live server may take to seal or describe a log, if that exceeds inspectTimeout.
+	LiveInspectTimeout time.Duration
 }
 
 // AwaitError reports that a log cannot be recovered or read until one of the

@@ -3,6 +3,7 @@ package memcluster
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,14 +16,21 @@ import (
 // SetLeader makes exactly the named coordinators believe that they lead.
 func (c *Cluster) SetLeader(names ...string) { c.leaderNames.Store(&names) }
 
+// ListLeaders returns the coordinators that believe that they lead.
+func (c *Cluster) ListLeaders() []string { return *c.leaderNames.Load() }
+
 // StartCoordinator starts a coordinator that is not running.
 func (c *Cluster) StartCoordinator(name string) {
 	host, logger := c.Fabric.GetHost(name), c.options.Logger.With("node", name)
 	listener, err := host.Listen(name + peerPort)
 	require.NoError(c.t, err)
 	c.peerServers[name] = rpc.NewServer(logger)
+	var store coordinator.Metastore = member{c, name}
+	if c.options.GetCommitLatency != nil {
+		store = transferringMember{member{c, name}}
+	}
 	c.Coordinators[name], err = coordinator.Start(context.Background(), coordinator.Config{
-		Name: name, MachineID: name, Rack: c.GetRack(name), Coordinators: c.slots, Metastore: member{c, name}, PeerServer: c.peerServers[name],
+		Name: name, MachineID: name, Rack: c.GetRack(name), Coordinators: c.slots, Metastore: store, PeerServer: c.peerServers[name],
 		Network: host, Clock: c.GetClock(name), Logger: logger, SplitBytes: c.options.SplitBytes,
 	})
 	require.NoError(c.t, err)
@@ -83,4 +91,16 @@ func (m member) Watch(ctx context.Context, afterRevision int64, apply func([]met
 
 func (m member) IsVoter(name string) bool {
 	return m.cluster.options.IsExcluded == nil || !m.cluster.options.IsExcluded(name)
+}
+
+// transferringMember is a member that can hand over its leadership.
+type transferringMember struct{ member }
+
+func (m transferringMember) EstimateCommitLatency() time.Duration {
+	return m.cluster.options.GetCommitLatency(m.name)
+}
+
+func (m transferringMember) TransferLeadership(_ context.Context, name string) bool {
+	m.cluster.SetLeader(name)
+	return true
 }

@@ -22,7 +22,8 @@ const (
 	awaitedLogInterval = 5 * time.Second
 	// stalledGroupTimeout is how long members wait for a group that could still
 	// elect a leader.
-	stalledGroupTimeout = 10 * time.Second
+	stalledGroupTimeout  = 10 * time.Second
+	maxLeaderCallTimeout = 8 * callTimeout
 	// seedTermIncrement puts a new group's log above that of any member left out.
 	seedTermIncrement = 1 << 20
 )
@@ -208,12 +209,26 @@ func (m *Member) seedGroup(ctx context.Context, log verifiedLog, answers pollRes
 }
 
 func (m *Member) requestAdmission(ctx context.Context, leader *pb.Coordinator, promisedTerm uint64) (*pb.Admission, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	request := m.newRequest()
 	request.SeedTerm = promisedTerm
 	m.gate.dropProof()
-	return admitProcedure.Call(ctx, m.pool.GetClient(leader.PeerAddress), request)
+	return callLeader(ctx, m, leader, admitProcedure.Call, request)
+}
+
+// callLeader doubles its timeout when that expires, because the leader needs several commits, which may be slow.
+func callLeader[Response any](
+	ctx context.Context, m *Member, leader *pb.Coordinator, call func(context.Context, *rpc.Client, *pb.GateRequest) (Response, error), request *pb.GateRequest,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, m.leaderCallTimeout)
+	defer cancel()
+	startTime := time.Now()
+	response, err := call(ctx, m.pool.GetClient(leader.PeerAddress), request)
+	if ctx.Err() != nil {
+		m.leaderCallTimeout = min(2*m.leaderCallTimeout, maxLeaderCallTimeout)
+	} else if err == nil && time.Since(startTime) < callTimeout/8 {
+		m.leaderCallTimeout = callTimeout
+	}
+	return response, err
 }
 
 // joinGroup runs an admitted learner until it is promoted. If that fails, a member that
@@ -248,11 +263,9 @@ func (m *Member) joinGroup(ctx context.Context, admission *pb.Admission, leader 
 // requestPromotion fails with rpc.CodeNotFound if memberID is not in the group of leader.
 // It changes no member unless isCaughtUp.
 func (m *Member) requestPromotion(ctx context.Context, leader *pb.Coordinator, memberID uint64, isCaughtUp bool) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	request := m.newRequest()
 	request.MemberId, request.CaughtUp = memberID, isCaughtUp
-	_, err := promoteProcedure.Call(ctx, m.pool.GetClient(leader.PeerAddress), request)
+	_, err := callLeader(ctx, m, leader, promoteProcedure.Call, request)
 	return err
 }
 

@@ -24,7 +24,7 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// electionTimeout is the lower end of Raft's random range; the upper is twice that.
+	// electionTimeout is the lower end of Raft's random range; the upper is twice that. Repeated elections raise it.
 	electionTimeout = 6 * tickInterval
 
 	quotaBytes          = 8 << 30
@@ -52,6 +52,8 @@ type instance struct {
 	workers sync.WaitGroup
 
 	links atomic.Pointer[linkState]
+	// electionTimeoutExcess is the time.Duration that adaptElectionTimeout has added.
+	electionTimeoutExcess atomic.Int64
 
 	disk          disk
 	checksums     checksumTracker
@@ -104,6 +106,7 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 	started.Store(i)
 	i.attachCallBarrier()
 	i.workers.Go(i.followLeaderChanges)
+	i.workers.Go(func() { m.adaptElectionTimeout(i) })
 	i.workers.Go(func() { m.trackChecksums(i, checkpoint) })
 	i.workers.Go(i.runScrubber)
 	i.workers.Go(i.runCheckpointer)
@@ -132,6 +135,8 @@ func (m *Member) buildEtcdConfig(directory string) (*embed.Config, error) {
 	// Admission makes its own check; etcd's waits for five seconds of peer uptime.
 	config.StrictReconfigCheck = false
 	config.MaxLearners = len(m.config.Coordinators)
+	// The checkpoints commit the database. On a slow disk, etcd's ten commits a second would double each sync of the log.
+	config.BackendBatchInterval = maxCheckpointInterval
 	config.QuotaBackendBytes = quotaBytes
 	config.MaxRequestBytes = 2 * metastore.MaxTxnBytes
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()

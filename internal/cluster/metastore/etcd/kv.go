@@ -20,6 +20,8 @@ import (
 const (
 	// callTimeout ends a call whose proposal was lost without a leader change.
 	callTimeout = 2 * time.Second
+	// callTimeoutFactor times the election timeout applies instead if that is longer.
+	callTimeoutFactor = 3
 	// maxBackgroundTxnCount bounds the flush commits that one member can put in
 	// the Raft log ahead of a fence.
 	maxBackgroundTxnCount = 32
@@ -30,7 +32,7 @@ var errNoLeader = rpc.Errorf(rpc.CodeUnavailable, "metastore has no leader")
 // callServer runs call with a context that also ends when the leader changes,
 // since etcd would wait seconds for a proposal that it sent to a dead leader.
 func (i *instance) callServer(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
-	return i.callLocal(ctx, timeout, func(ctx context.Context) error {
+	return i.callLocal(ctx, max(timeout, callTimeoutFactor*i.getElectionTimeout()), func(ctx context.Context) error {
 		if !i.hasLeader() {
 			return errNoLeader
 		}

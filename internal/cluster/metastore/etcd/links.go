@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// linkProbeInterval is also the timeout of a probe.
+	// linkProbeInterval is also the timeout of a probe, unless a link is slow.
 	linkProbeInterval = time.Second
 	// minFailedProbeCount consecutive failures are a failed link.
 	minFailedProbeCount = 2
 	// minHandoverProbeCount is the number of rounds after which a leader that reaches no majority hands over.
 	minHandoverProbeCount = 3
-	// inboundProbeTimeout is the longest time between the probes from a slot that can connect. It
-	// sends one every other interval while a third slot is silent.
-	inboundProbeTimeout = 3 * linkProbeInterval
+	// inboundProbeFactor times a probe's timeout is the longest time between the probes from a slot that can
+	// connect. It sends one every other interval while a third slot is silent.
+	inboundProbeFactor = 3
 	// probePaddingBytes exceeds a jumbo frame, so a probe fails on a link that drops large packets.
 	probePaddingBytes = 10 << 10
 )
@@ -58,7 +58,7 @@ func (m *Member) monitorLinks(ctx context.Context, voter *instance) {
 }
 
 func (m *Member) probeLinks(ctx context.Context, voter *instance, previous *linkState) *linkState {
-	ctx, cancel := context.WithTimeout(ctx, linkProbeInterval)
+	ctx, cancel := context.WithTimeout(ctx, m.getProbeTimeout())
 	defer cancel()
 	coordinators := slices.Delete(slices.Clone(m.coordinatorDirectory.GetCoordinators()), m.slot, m.slot+1)
 	memberIDs := make([]uint64, len(coordinators))
@@ -94,10 +94,22 @@ func (m *Member) probeLinks(ctx context.Context, voter *instance, previous *link
 	return next
 }
 
-// listProbingSlots returns the slots that have connected to this one within inboundProbeTimeout.
+func (m *Member) getProbeTimeout() time.Duration {
+	timeout := linkProbeInterval
+	for slot := range m.latencies {
+		timeout = m.extendTimeout(timeout, slot)
+	}
+	return timeout
+}
+
+// listProbingSlots returns the slots that have recently connected to this one.
 func (m *Member) listProbingSlots() (slots []int) {
+	timeout := m.getProbeTimeout()
+	if voter := m.voter.Load(); voter != nil {
+		timeout = max(timeout, voter.getElectionTimeout()) // A probe waits for its sender's changes of the membership.
+	}
 	for slot := range m.probeTimes {
-		if probeTime := m.probeTimes[slot].Load(); probeTime != nil && time.Since(*probeTime) < inboundProbeTimeout {
+		if probeTime := m.probeTimes[slot].Load(); probeTime != nil && time.Since(*probeTime) < inboundProbeFactor*timeout {
 			slots = append(slots, slot)
 		}
 	}

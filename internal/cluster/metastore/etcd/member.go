@@ -48,6 +48,10 @@ type Member struct {
 	callerAddresses []atomic.Pointer[string]
 	// probeTimes holds, by slot, when its last link probe arrived.
 	probeTimes []atomic.Pointer[time.Time]
+	// latencies holds, by slot, its last measurement, or nil if that has failed.
+	latencies []atomic.Pointer[slotLatency]
+	// leaderCallTimeout is that of Run's calls for an admission or a promotion.
+	leaderCallTimeout time.Duration
 	// departedMemberIDs holds, by slot, the last voter whose process has announced its end.
 	departedMemberIDs []atomic.Uint64
 	clusterID         atomic.Uint64
@@ -79,9 +83,11 @@ func NewMember(config Config) (*Member, error) {
 		membershipLock:       make(chan struct{}, 1),
 		departedMemberIDs:    make([]atomic.Uint64, len(config.Coordinators)),
 		probeTimes:           make([]atomic.Pointer[time.Time], len(config.Coordinators)),
+		latencies:            make([]atomic.Pointer[slotLatency], len(config.Coordinators)),
+		leaderCallTimeout:    callTimeout,
 		callerAddresses:      make([]atomic.Pointer[string], len(config.Coordinators)),
 	}
-	m.logTime, m.diskProbe.MinFreeBytes = time.Now(), minFreeDiskBytes
+	m.logTime, m.diskProbe.MinFreeBytes, m.diskProbe.PauseFactor = time.Now(), minFreeDiskBytes, syncPauseFactor
 	m.coordinatorDirectory.SetCoordinators(config.Coordinators)
 	return m, nil
 }
@@ -115,6 +121,11 @@ func (m *Member) Run(callerCtx context.Context) error {
 	})
 	tasks.Go(func() { m.coordinatorDirectory.FollowStore(ctx, m, membership.NewDirectory()) })
 	tasks.Go(func() { m.diskProbe.Run(ctx, m.config.ProbedFS, m.config.Directory) })
+	for slot := range m.latencies {
+		if slot != m.slot {
+			tasks.Go(func() { m.measureLatency(ctx, slot) })
+		}
+	}
 	for {
 		voter, err := m.passGate(ctx)
 		if err == nil {
@@ -150,11 +161,14 @@ func (m *Member) GetDiskImpairment() string {
 	return m.diskProbe.GetImpairment()
 }
 
-// GetImpairment is GetDiskImpairment, or else describes a full disk, an unverified database or an exhausted quota.
+// GetImpairment is GetDiskImpairment, or else describes a full or slow disk, an unverified database or an exhausted quota.
 func (m *Member) GetImpairment() string {
 	impairment := m.GetDiskImpairment()
 	if impairment == "" && m.diskProbe.IsFull() {
 		return "its disk is full, or has under " + humanize.IBytes(minFreeDiskBytes) + " free"
+	}
+	if impairment == "" && m.diskProbe.IsSlow() {
+		return fmt.Sprintf("its disk takes over %v for a sync, so a failover that needs its vote can take minutes", diskprobe.SlowLatency)
 	}
 	if voter := m.voter.Load(); impairment == "" && voter != nil && voter.awaitsChecksum.Load() {
 		return unverifiedDatabaseText

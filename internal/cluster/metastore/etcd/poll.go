@@ -66,6 +66,7 @@ func (m *Member) handleReport(ctx context.Context, request *pb.GateRequest) (*pb
 	}
 	report := m.getReport()
 	report.Padding = request.Padding
+	report.SyncMicroseconds = uint64(m.diskProbe.GetLatency().Microseconds())
 	if voter := m.voter.Load(); voter != nil && request.ChecksumRevision != 0 && report.TracksChecksum && voter.isSameGroup(report) {
 		var checksum uint64
 		err := voter.callLocal(ctx, reportTimeout/2, func(ctx context.Context) (err error) {
@@ -119,7 +120,7 @@ func (m *Member) pollSlotsWith(ctx context.Context, request *pb.GateRequest, end
 }
 
 func (m *Member) pollSlot(ctx context.Context, request *pb.GateRequest, slot int, coordinator *pb.Coordinator) answer {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.extendTimeout(reportTimeout, slot))
 	defer cancel()
 	client := m.pool.GetClient(coordinator.PeerAddress)
 	report, err := reportProcedure.Call(ctx, client, request)

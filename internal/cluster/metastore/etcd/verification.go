@@ -26,6 +26,10 @@ import (
 const (
 	// checkpointInterval bounds the part of the log that a seed applies again.
 	checkpointInterval = time.Second
+	// maxCheckpointInterval is below historyRetention, since a compaction must not pass the checkpoint.
+	maxCheckpointInterval = historyRetention / 3
+	// A checkpoint or a disk probe is followed by a pause of syncPauseFactor times its duration, which leaves a slow disk to the log.
+	syncPauseFactor = 4
 	// scrubInterval is below historyRetention, so a scrub sees an entry even if it is replaced.
 	scrubInterval = historyRetention / 2
 	// scrubValidityFactor times a scrub's duration is how long it answers requests for another.
@@ -257,10 +261,12 @@ func (m *Member) VerifyDatabase(ctx context.Context) error {
 
 // runCheckpointer keeps the directory's checkpoint close to the applied revision.
 func (i *instance) runCheckpointer() {
-	for clock.WaitForSignal(i.ctx, i.checkpointRequests, checkpointInterval) {
+	for interval := checkpointInterval; clock.WaitForSignal(i.ctx, i.checkpointRequests, interval); {
+		startTime := time.Now()
 		if err := i.updateCheckpoint(i.ctx); err != nil && i.ctx.Err() == nil {
 			i.disk.logger.Debug("the metastore's checkpoint was not written", "error", err)
 		}
+		interval = min(max(checkpointInterval, syncPauseFactor*time.Since(startTime)), maxCheckpointInterval)
 	}
 }
 

@@ -1,0 +1,36 @@
+package mutants_test
+
+func init() { mutants = append(mutants, slowCoordinatorMutants...) }
+
+var slowCoordinatorMutants = []mutant{
+	{
+		"a raised election timeout slows the ticks of Raft",
+		"cluster/metastore/etcd/election_timeout.go", "ticker.Reset(timeout / (electionTimeout / tickInterval))", "ticker.Reset(tickInterval)",
+		"cluster/metastore/etcd", "MajorityElectsALeaderOverSlowLinks",
+	},
+	{
+		"a poll outlasts a slow link",
+		"cluster/metastore/etcd/poll.go", "m.extendTimeout(reportTimeout, slot)", "reportTimeout",
+		"cluster/metastore/etcd", "MajorityElectsALeaderOverSlowLinks",
+	},
+	{
+		"a slow leader hands over",
+		"coordinator/slow_leader.go", "return 3*lateCount > len(leaderLatencies)", "return false",
+		"coordinator", "SlowLeaderHandsOver",
+	},
+	{
+		"a successor is not slow for other servers",
+		"coordinator/slow_leader.go", "lateCount--", "",
+		"coordinator", "LeaderKeepsItsRole/each_slow",
+	},
+	{
+		"a former leader counts as slower",
+		"coordinator/slow_leader.go", "latency += formerLeaderLatency", "",
+		"coordinator", "LoadOfTheRole",
+	},
+	{
+		"a repeated seal has a longer timeout",
+		"replication/wal/copies.go", "timeout = max(timeout, c.LiveInspectTimeout)", "",
+		"coordinator", "RecoveryOutlastsSlowLinks",
+	},
+}
