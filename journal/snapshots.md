@@ -24,7 +24,7 @@ Collection lists the references at one revision. That is safe only if a file is 
 | Pause, flush, resume | The pause would last as long as the slowest of 8,000 flushes. |
 | Prepare, hold, then freeze and resume | Chosen. Whatever can wait for I/O precedes the hold, and the flushes follow it. Held writes use the queue of deferred writes, so no client backs off. |
 
-An owner ends its hold after 75 ms by itself, and then refuses the third step, so a dead leader costs an attempt and never consistency. Each attempt rewrites the snapshot's record, and parts are stored on the condition of that revision. The price is that no snapshot completes while the leader's round trip to an owner exceeds 75 ms.
+An owner ends its hold after 75 ms by itself, and then refuses the third step, so a dead leader costs an attempt and never consistency. Each attempt rewrites the snapshot's record, and parts are stored on the condition of that revision. The price is that no snapshot completes while the leader's round trip to an owner exceeds 75 ms, except [a restore base](bug-H2588-alter-awaits-snapshot-of-distant-owner.md).
 
 A dropped table refuses writes for good instead, since a write that is acknowledged after the cut would be missing after an undrop. For that, a server opens a region only with a catalog that is as new as the region's route.
 

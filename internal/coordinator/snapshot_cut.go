@@ -24,7 +24,7 @@ const (
 
 // completeSnapshots cuts a table for each of its incomplete snapshots, one at a time.
 func (a *admin) completeSnapshots(ctx context.Context, tableID uint64) error {
-	deadline, lastError := time.Now().Add(snapshotTimeout), ""
+	deadline, lastError, pauseTimeout := time.Now().Add(snapshotTimeout), "", noderpc.CutPauseTimeout
 	return a.tracker.retryOnCurrentState(ctx, func() error {
 		snapshot := queryCluster(a.tracker, func(c clusterView) metastore.Snapshot { return c.getOldestIncompleteSnapshot(tableID) })
 		if snapshot.Snapshot == nil {
@@ -38,13 +38,16 @@ func (a *admin) completeSnapshots(ctx context.Context, tableID uint64) error {
 			_, err = a.store.SwapSnapshot(ctx, snapshot)
 		} else {
 			snapshot.Table = table
-			err = a.attemptSnapshot(ctx, snapshot)
+			if !snapshot.IsRestoreBase { // Its caller learns of a failure, whereas a base is repeated without an end.
+				pauseTimeout = noderpc.CutPauseTimeout
+			}
+			err = a.attemptSnapshot(ctx, snapshot, &pauseTimeout)
 		}
 		if err != nil {
 			lastError = strings.ToValidUTF8(err.Error(), "?")
 			return err
 		}
-		deadline, lastError = time.Now().Add(snapshotTimeout), ""
+		deadline, lastError, pauseTimeout = time.Now().Add(snapshotTimeout), "", noderpc.CutPauseTimeout
 		return errRepeat
 	})
 }
@@ -60,7 +63,7 @@ func (c clusterView) getOldestIncompleteSnapshot(tableID uint64) (oldest metasto
 
 // attemptSnapshot modifies snapshot. It first rewrites the record, whose new revision
 // keeps every earlier attempt from storing a part or completing.
-func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot) error {
+func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot, pauseTimeout *time.Duration) error {
 	now, err := readClusterTime(a.timeKeeper)
 	if err != nil {
 		return err
@@ -76,7 +79,7 @@ func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot
 	if err := a.deleteParts(ctx, snapshot); err != nil {
 		return err
 	}
-	if err := a.cutTable(ctx, snapshot); err != nil {
+	if err := a.cutTable(ctx, snapshot, pauseTimeout); err != nil {
 		return err
 	}
 	snapshot.State, snapshot.LastError = pb.Snapshot_STATE_READY, ""
@@ -89,24 +92,33 @@ func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot
 
 // cutTable has the owners store a part for each region. Every owner pauses its writes before
 // any resumes them, so the parts are the table at one instant, whatever the clocks say.
-func (a *admin) cutTable(ctx context.Context, snapshot metastore.Snapshot) error {
+// It raises pauseTimeout for the next attempt to twice the time that the owners took to pause.
+func (a *admin) cutTable(ctx context.Context, snapshot metastore.Snapshot, pauseTimeout *time.Duration) error {
 	requests, err := a.planCut(ctx, snapshot)
 	if err != nil {
 		return err
 	}
-	pauseTimeout := noderpc.CutPauseTimeout
+	for _, request := range requests {
+		request.PauseMicroseconds = uint64(pauseTimeout.Microseconds())
+	}
+	pauseStepTimeout := *pauseTimeout
 	if isDropped(snapshot.Table) {
-		pauseTimeout = noderpc.CutPrepareTimeout // Its regions refuse writes, and pause none.
+		pauseStepTimeout = noderpc.CutPrepareTimeout // Its regions refuse writes, and pause none.
 	}
 	for _, step := range []struct {
 		kind    pb.CutRegionsRequest_Step
 		timeout time.Duration
 	}{
 		{pb.CutRegionsRequest_STEP_PREPARE, noderpc.CutPrepareTimeout},
-		{pb.CutRegionsRequest_STEP_PAUSE, pauseTimeout},
+		{pb.CutRegionsRequest_STEP_PAUSE, pauseStepTimeout},
 		{pb.CutRegionsRequest_STEP_STORE, noderpc.CutStoreTimeout},
 	} {
-		if err := a.runCutStep(ctx, requests, step.kind, step.timeout); err != nil {
+		startTime := time.Now()
+		err := a.runCutStep(ctx, requests, step.kind, step.timeout)
+		if step.kind == pb.CutRegionsRequest_STEP_PAUSE {
+			*pauseTimeout = min(max(*pauseTimeout, 2*time.Since(startTime)), noderpc.MaxCutPauseTimeout)
+		}
+		if err != nil {
 			_ = a.runCutStep(ctx, requests, pb.CutRegionsRequest_STEP_ABORT, cutAbortTimeout) // A cut also times out.
 			return fmt.Errorf("%v of the cut, with a timeout of %v: %w", step.kind, step.timeout, err)
 		}

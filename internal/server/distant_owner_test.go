@@ -2,15 +2,15 @@ package server_test
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // alterWithDistantOwner adds a family to a table with a change retention, while one owner has a round trip of 800 ms to the coordinator.
@@ -29,17 +29,37 @@ func TestAlterReturnsAfterTheEvictionOfADistantOwner(t *testing.T) {
 	})
 }
 
+// See journal/bug-H2588-alter-awaits-snapshot-of-distant-owner.md.
 func TestAlterReturnsWhileOneOfThreeServersIsDistant(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
 		f.splitAcrossTwoServers()
 		require.NoError(t, f.StopServer("server-4"))
-		err := f.alterWithDistantOwner()
-		if err != nil {
-			status, statusErr := f.client.GetStatus(t.Context())
-			require.NoError(t, statusErr)
-			require.Contains(t, strings.Join(status.Retention.Warnings, "\n"), "STEP_PAUSE of the cut")
-		}
-		openbug.RequireCorrect(t, err == nil, "the change awaits a restore base: %v", err)
+		require.NoError(t, f.alterWithDistantOwner())
 	})
+}
+
+func TestRestoreBasePausesWritesForTheRoundTripToItsFarthestOwner(t *testing.T) {
+	for _, roundTrip := range []time.Duration{70 * time.Millisecond, 100 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
+				f.splitAcrossTwoServers()
+				require.NoError(t, f.StopServer("server-4"))
+				f.setChangeRetention(time.Hour)
+				var longestWrite time.Duration
+				stopWriting := clock.StartRepeating(t.Context(), 10*time.Millisecond, func(context.Context) {
+					startTime := time.Now()
+					_, err := f.table.Mutate(t.Context(), client.NewMutation([]byte("a")).Set(family, "q", nil))
+					assert.NoError(t, err)
+					longestWrite = max(longestWrite, time.Since(startTime))
+				})
+				f.DelayLinks(f.findOwner("z"), []string{"coordinator-1"}, roundTrip/2)
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				err := f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: "added"}}})
+				stopWriting()
+				require.NoError(t, err)
+				require.Less(t, longestWrite, roundTrip+50*time.Millisecond)
+			})
+		})
+	}
 }

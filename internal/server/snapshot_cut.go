@@ -106,7 +106,7 @@ func (c *tableCut) runSteps(ctx context.Context) error {
 	}
 	pauseTimeout := noderpc.CutPrepareTimeout
 	if !isDropped {
-		pauseTimeout = noderpc.CutPauseTimeout
+		pauseTimeout = min(max(noderpc.CutPauseTimeout, time.Duration(c.request.PauseMicroseconds)*time.Microsecond), noderpc.MaxCutPauseTimeout)
 		visitCuts(c.cuts, (*region.Cut).PauseWrites)
 	}
 	if err := c.awaitStep(ctx, pb.CutRegionsRequest_STEP_STORE, pauseTimeout); err != nil {

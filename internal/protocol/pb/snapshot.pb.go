@@ -409,9 +409,11 @@ type CutRegionsRequest struct {
 	SchemaVersion    uint64          `protobuf:"varint,5,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
 	Regions          []*RegionTarget `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The parts of regions have consecutive ids from this one.
-	FirstPartId   uint64 `protobuf:"varint,7,opt,name=first_part_id,json=firstPartId,proto3" json:"first_part_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstPartId uint64 `protobuf:"varint,7,opt,name=first_part_id,json=firstPartId,proto3" json:"first_part_id,omitempty"`
+	// The timeout of the write pause, which the owner limits to between 75 ms and 1.2 s. Releases up to 0.6.0 use 75 ms.
+	PauseMicroseconds uint64 `protobuf:"varint,8,opt,name=pause_microseconds,json=pauseMicroseconds,proto3" json:"pause_microseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CutRegionsRequest) Reset() {
@@ -489,6 +491,13 @@ func (x *CutRegionsRequest) GetRegions() []*RegionTarget {
 func (x *CutRegionsRequest) GetFirstPartId() uint64 {
 	if x != nil {
 		return x.FirstPartId
+	}
+	return 0
+}
+
+func (x *CutRegionsRequest) GetPauseMicroseconds() uint64 {
+	if x != nil {
+		return x.PauseMicroseconds
 	}
 	return 0
 }
@@ -1480,7 +1489,7 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"snapshotId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x121\n" +
-	"\bmanifest\x18\x04 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\x8d\x03\n" +
+	"\bmanifest\x18\x04 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\xbc\x03\n" +
 	"\x11CutRegionsRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.regiondb.v1.CutRegionsRequest.StepR\x04step\x12+\n" +
 	"\x11snapshot_revision\x18\x02 \x01(\x03R\x10snapshotRevision\x12\x1f\n" +
@@ -1489,7 +1498,8 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x04 \x01(\x03R\x0ecatalogVersion\x12%\n" +
 	"\x0eschema_version\x18\x05 \x01(\x04R\rschemaVersion\x123\n" +
 	"\aregions\x18\x06 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12\"\n" +
-	"\rfirst_part_id\x18\a \x01(\x04R\vfirstPartId\"H\n" +
+	"\rfirst_part_id\x18\a \x01(\x04R\vfirstPartId\x12-\n" +
+	"\x12pause_microseconds\x18\b \x01(\x04R\x11pauseMicroseconds\"H\n" +
 	"\x04Step\x12\x0e\n" +
 	"\n" +
 	"STEP_ABORT\x10\x00\x12\x10\n" +

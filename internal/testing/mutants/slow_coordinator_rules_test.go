@@ -29,6 +29,11 @@ var slowCoordinatorMutants = []mutant{
 		"coordinator", "LoadOfTheRole",
 	},
 	{
+		"an owner uses the leader's longer write pause",
+		"server/snapshot_cut.go", "c.request.PauseMicroseconds", "0",
+		"server", "OneOfThreeServersIsDistant",
+	},
+	{
 		"a repeated seal has a longer timeout",
 		"replication/wal/copies.go", "timeout = max(timeout, c.LiveInspectTimeout)", "",
 		"coordinator", "RecoveryOutlastsSlowLinks",
