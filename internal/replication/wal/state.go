@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
