@@ -21,9 +21,10 @@ const (
 	FileName = "disk-probe"
 	// StallTimeout is the age at which an unfinished write is a failure.
 	StallTimeout = 5 * time.Second
-	// A disk is slow after minSlowCount consecutive writes of SlowLatency.
-	SlowLatency, minSlowCount = time.Second, 3
-	interval                  = time.Second
+	// SlowLatency makes a disk slow, if minSlowCount consecutive writes take it.
+	SlowLatency  = time.Second
+	minSlowCount = 3
+	interval     = time.Second
 )
 
 // Probe syncs one byte every second. The zero value reports no failure.

@@ -20,9 +20,10 @@ const (
 	ReportWaitDuration = time.Second
 	// CutPrepareTimeout bounds an owner's preparation of a cut, and its wait for the others.
 	CutPrepareTimeout = 3 * time.Second
-	// CutPauseTimeout is the longest that an owner pauses writes for a cut. Later attempts of a restore
-	// base may have up to MaxCutPauseTimeout, which exceeds the round trip at which a dial succeeds.
-	CutPauseTimeout, MaxCutPauseTimeout = 75 * time.Millisecond, 1200 * time.Millisecond
+	// CutPauseTimeout is the longest that an owner pauses writes for a cut.
+	CutPauseTimeout = 75 * time.Millisecond
+	// MaxCutPauseTimeout replaces it for the later attempts of a restore base. No dial succeeds at such a round trip.
+	MaxCutPauseTimeout = 1200 * time.Millisecond
 	// CutStoreTimeout bounds the flushes and the metastore writes of a cut.
 	CutStoreTimeout = 2 * time.Minute
 )
