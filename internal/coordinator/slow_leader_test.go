@@ -139,7 +139,7 @@ func TestLoadOfTheRoleEndsInFewHandovers(t *testing.T) {
 
 // The followers may run an earlier release, or the slow servers be too few for a handover.
 func TestRecoveryOutlastsSlowLinksWithoutAHandover(t *testing.T) {
-	runCluster(t, memcluster.Options{ServerCount: 5, HasSupervisors: true}, 5, func(t *testing.T, f *fixture) {
+	runCluster(t, memcluster.Options{ServerCount: 5, HasSupervisors: true}, 5, func(_ *testing.T, f *fixture) {
 		f.writeFilesAndLog()
 		owner := f.listRegions()[0].Server
 		for _, name := range f.listServerNames() {
