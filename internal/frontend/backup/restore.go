@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
@@ -308,7 +309,7 @@ func (j *restoreJob) restoreSnapshot(ctx context.Context, table *client.Table, t
 func (j *restoreJob) checkFreeSpace(ctx context.Context) error {
 	const copyCount = 3
 	status, err := j.cluster.GetStatus(ctx)
-	neededBytes, freeBytes := copyCount*uint64(sumObjectSizes(listFiles(j.manifest))), uint64(0)
+	neededBytes, freeBytes := copyCount*uint64(sumImportedBytes(j.manifest)), uint64(0)
 	for _, server := range status.Servers {
 		if server.Live && server.DiskFreeBytes == 0 {
 			return nil // It may not have reported yet.
@@ -332,6 +333,7 @@ func (j *restoreJob) importSnapshot(ctx context.Context, snapshot *pb.Snapshot) 
 	for index, part := range j.manifest.Parts {
 		part.SnapshotId, part.Manifest.RegionId = snapshot.Id, snapshot.FirstPartId+uint64(index)
 	}
+	j.options.Progress.TotalBytes.Add(sumImportedBytes(j.manifest) - sumObjectSizes(listFiles(j.manifest)))
 	if err := visitConcurrently(ctx, j.getConcurrency(), groupParts(j.manifest), j.importParts); err != nil {
 		return err
 	}
@@ -339,8 +341,11 @@ func (j *restoreJob) importSnapshot(ctx context.Context, snapshot *pb.Snapshot) 
 	return err
 }
 
-// groupParts returns the shortest runs of parts that share no file with another run. So
-// the file of a region that was just split is copied once.
+// maxGroupBytes keeps the parts of one request within the limit of a server with the least memory budget.
+const maxGroupBytes = 4 << 20
+
+// groupParts returns the shortest runs of parts that share no file with another run. So the file of a region that was just
+// split is copied once. A run of several parts also ends at maxGroupBytes, and then has its own copy of a shared file.
 func groupParts(manifest *pb.BackupManifest) (groups [][]*pb.SnapshotPart) {
 	lastIndexes := map[string]int{}
 	for index, part := range manifest.Parts {
@@ -348,16 +353,28 @@ func groupParts(manifest *pb.BackupManifest) (groups [][]*pb.SnapshotPart) {
 			lastIndexes[file.ObjectName] = index
 		}
 	}
-	start, last := 0, 0
+	start, last, groupBytes := 0, 0, 0
 	for index, part := range manifest.Parts {
+		partBytes := proto.Size(part)
+		if groupBytes += partBytes; groupBytes > maxGroupBytes && start < index {
+			groups, start, groupBytes = append(groups, manifest.Parts[start:index]), index, partBytes
+		}
 		for _, file := range backupfile.ListFiles(manifest.ClusterId, part) {
 			last = max(last, lastIndexes[file.ObjectName])
 		}
 		if last <= index {
-			groups, start = append(groups, manifest.Parts[start:index+1]), index+1
+			groups, start, groupBytes = append(groups, manifest.Parts[start:index+1]), index+1, 0
 		}
 	}
 	return groups
+}
+
+// sumImportedBytes counts a file once for each group that has it.
+func sumImportedBytes(manifest *pb.BackupManifest) (sizeBytes int64) {
+	for _, parts := range groupParts(manifest) {
+		sizeBytes += sumObjectSizes(backupfile.ListFiles(manifest.ClusterId, parts...))
+	}
+	return sizeBytes
 }
 
 func (j *restoreJob) importParts(ctx context.Context, parts []*pb.SnapshotPart) error {
