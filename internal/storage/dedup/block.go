@@ -19,6 +19,22 @@ type Block struct {
 	NewestTime int64
 	// lastGroup is the group of the last entry, if that has no result.
 	lastGroup idGroup
+	// hasTakenPart is set by TakePart, and hasTakenResultData if HasResultData was true before it.
+	hasTakenPart, hasTakenResultData bool
+}
+
+// TakePart removes the entries, and returns them until the next AddEntry. The parts of a block concatenate to its encoding.
+func (b *Block) TakePart() []byte {
+	if len(b.Data) == 0 {
+		return nil
+	}
+	part := b.Data
+	if b.hasTakenPart {
+		part = part[1:]
+	}
+	b.hasTakenResultData = b.HasResultData()
+	b.Data, b.lastGroup, b.hasTakenPart = b.Data[:1], idGroup{}, true
+	return part
 }
 
 // AddEntry appends entry, or adds its ids to the last entry if neither has a result.

@@ -62,5 +62,5 @@ func (e Entry) EraseResultData() Entry {
 // HasResultData reports whether EraseResultData may change an entry of the block.
 func (b *Block) HasResultData() (hasData bool) {
 	err := DecodeBlock(b.Data, 0, func(entry Entry) { hasData = hasData || entry.result.hasData() })
-	return hasData || err != nil
+	return hasData || err != nil || b.hasTakenResultData
 }

@@ -42,6 +42,8 @@ type writeLoad struct {
 	exceedsFreeSpace atomic.Bool
 	// manifestBytes is the encoded size of the last planned manifest.
 	manifestBytes atomic.Int64
+	// tombstones is set by the scheduler.
+	tombstones tombstoneLoad
 }
 
 // SetSpaceError makes all writes but deletions fail with err, and purges urgent. Nil ends that.
@@ -105,6 +107,9 @@ func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation, age time.
 		return *err
 	}
 	if err := l.checkManifestSize(); err != nil {
+		return err
+	}
+	if err := l.tombstones.checkDeletion(l.regionID, mutation); err != nil {
 		return err
 	}
 	if err := l.checkGrowth(); err != nil && mutation != nil &&

@@ -173,15 +173,18 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 		}
 	}
 	clusterTime, _ := j.engine.config.Clock.ReadTime()
-	addEntry := horizon.SkipForgotten(clusterTime, dedup.SkipDuplicateEntries(next.requestIDs.AddEntry))
-	for index, input := range next.set.files[inputs.Start:inputs.End] {
-		addRequest := addEntry
-		if files := next.set.manifest.Files; isMarkedForErasure(files) || hasOverdueResults(files[inputs.Start+index], clusterTime) {
-			addRequest = func(entry dedup.Entry) { addEntry(entry.EraseResultData()) }
+	next.readRequestIDs = func(visit func(dedup.Entry)) error {
+		addEntry := horizon.SkipForgotten(clusterTime, dedup.SkipDuplicateEntries(visit))
+		for index, input := range next.set.files[inputs.Start:inputs.End] {
+			addRequest := addEntry
+			if files := next.set.manifest.Files; isMarkedForErasure(files) || hasOverdueResults(files[inputs.Start+index], clusterTime) {
+				addRequest = func(entry dedup.Entry) { addEntry(entry.EraseResultData()) }
+			}
+			if err := input.readRequestIDs(j.ctx, horizon.GetStorageFloor(), addRequest); err != nil {
+				return err
+			}
 		}
-		if err := input.readRequestIDs(horizon.GetStorageFloor(), addRequest); err != nil {
-			return nil, err
-		}
+		return nil
 	}
 	j.engine.requireCompleteVersions(inputs, next)
 	unexpired := next.set.omitExpiredFiles(inputs, next.expiryTime)

@@ -22,7 +22,11 @@ func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
 	plan := policy.SelectPlan(manifest, now, requestFloor, c.avoidableReadCost.Load())
 	// A purge that has begun ends before the next, and a requested full compaction replaces its steps.
 	isBusy := manifest.SchemaChange != nil || compaction.AwaitsPurge(manifest.Files)
-	if purge := c.planPurge(manifest); purge.Priority > 0 && !isBusy {
+	purge := c.planPurge(manifest)
+	if purge.Priority == 0 && r.needsTombstonePurge(manifest) {
+		purge = policy.PlanPurge(manifest, compaction.Deletions{})
+	}
+	if purge.Priority > 0 && !isBusy {
 		purge.BeginsPurge = purge.BeginsPurge && compaction.SelectMarkedFiles(manifest).IsEmpty()
 		purge.NeedsFlush, purge.Priority = purge.NeedsFlush || plan.NeedsFlush, max(purge.Priority, plan.Priority)
 		return purge
@@ -95,13 +99,14 @@ func (c *compactor) getDebtBytes(manifest *pb.Manifest) uint64 {
 func (c *compactor) awaitsReplica(manifest *pb.Manifest) bool {
 	isDown := c.region.engine.config.IsServerDown
 	return isDown != nil && slices.ContainsFunc(manifest.ReplicaServerIds, isDown) && c.region.engine.countUnmergedFiles(manifest) < maxDeferredFileCount &&
-		c.region.engine.checkSpace() == nil && manifest.SchemaChange == nil && compaction.SelectMarkedFiles(manifest).IsEmpty()
+		c.region.engine.checkSpace() == nil && manifest.SchemaChange == nil && compaction.SelectMarkedFiles(manifest).IsEmpty() &&
+		!c.region.needsTombstonePurge(manifest)
 }
 
 // ignoresPause reports whether the region is compacted although compaction is paused. Its tombstones would otherwise
-// exceed the memory of a read, or its manifest MaxManifestBytes.
+// exceed the memory of a read or of the server, or its manifest MaxManifestBytes.
 func (r *Region) ignoresPause(manifest *pb.Manifest) bool {
-	return !compaction.SelectMarkedFiles(manifest).IsEmpty() || r.writeLoad.manifestBytes.Load() > MaxManifestBytes/2
+	return !compaction.SelectMarkedFiles(manifest).IsEmpty() || r.writeLoad.manifestBytes.Load() > MaxManifestBytes/2 || r.needsTombstonePurge(manifest)
 }
 
 func (c *compactor) runPlan(needsFlush bool) error {

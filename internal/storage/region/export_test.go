@@ -28,7 +28,7 @@ func (r *Region) CountStoredRequestEntries() (entryCount int, err error) {
 	set, _ := r.acquireSources()
 	defer set.releaseReference()
 	for _, listed := range set.files {
-		if err := listed.readRequestIDs(0, func(dedup.Entry) { entryCount++ }); err != nil {
+		if err := listed.readRequestIDs(r.lifetime, 0, func(dedup.Entry) { entryCount++ }); err != nil {
 			return 0, err
 		}
 	}

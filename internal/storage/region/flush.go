@@ -112,8 +112,8 @@ func (j *job) writeFrozenBuffer(set *sourceSet, expiryTime int64, horizon dedup.
 		return frozen.deletedKeys.measureRowBytes(j.ctx, rowBytes, &snapshot, set.files)
 	}
 	clusterTime, _ := j.engine.config.Clock.ReadTime()
-	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, next.requestIDs.AddEntry)); err != nil {
-		return nil, nil, err
+	next.readRequestIDs = func(visit func(dedup.Entry)) error {
+		return dedup.DecodeBlock(frozen.requestIDs.Data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, visit))
 	}
 	var changeWrite errgroup.Group
 	if frozen.changes.GetSize() > 0 {

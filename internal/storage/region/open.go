@@ -119,26 +119,11 @@ func (r *Region) loadRequests(files []*file, pool *dedup.SetPool) error {
 
 func (r *Region) loadFileRequests(listed *file, pool *dedup.SetPool) error {
 	horizon := dedup.GetHorizon(r.manifest)
-	if !listed.hasRequestIDs(horizon.GetStorageFloor()) {
-		return nil
-	}
-	// All parts of a split may open at once, each with all ids of their parent.
-	memory := jobMemory{engine: r.engine}
-	defer memory.releaseCells()
-	blockBytes, err := listed.reader.GetSideBlockBytes()
-	if err == nil {
-		err = memory.reserveCells(r.lifetime, blockBytes)
-	}
-	if err != nil {
-		return err
-	}
-	data, err := listed.reader.ReadSideBlock()
-	if err != nil {
-		return err
-	}
-	clusterTime, _ := r.engine.config.Clock.ReadTime()
-	return r.requestIDs.LoadEntries(pool, func(visit func(dedup.Entry)) error {
-		return dedup.DecodeBlock(data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, visit))
+	return listed.useRequestBlock(r.lifetime, horizon.GetStorageFloor(), func(data []byte) error {
+		clusterTime, _ := r.engine.config.Clock.ReadTime()
+		return r.requestIDs.LoadEntries(pool, func(visit func(dedup.Entry)) error {
+			return dedup.DecodeBlock(data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, visit))
+		})
 	})
 }
 

@@ -18,10 +18,12 @@ const (
 	// deletedNow is the deletion timestamp of a deletion that counts from the creation of its file.
 	deletedNow = math.MaxInt64
 	// Reads and compactions hold all tombstones of a row in memory, and only a full compaction
-	// drops them. It is requested when those in one file exceed 1/tombstoneMemoryShare of
+	// drops them. It is requested when those in the files may exceed 1/tombstoneMemoryShare of
 	// Config.MemoryBytes, within these bounds.
 	tombstoneMemoryShare                 = 64
 	minTombstoneLimit, maxTombstoneLimit = 256 << 10, 32 << 20
+	// Request ids are written in parts of 1/requestPartShare of Config.MemoryBytes, and at least minRequestPartBytes.
+	requestPartShare, minRequestPartBytes = 64, 256 << 10
 )
 
 // sortedFile describes a new sorted file, apart from its rows.
@@ -34,6 +36,8 @@ type sortedFile struct {
 	// expiryTime is the TTL clock of a durable record.
 	expiryTime int64
 	requestIDs dedup.Block
+	// readRequestIDs, unless nil, supplies the entries of requestIDs once mergeRows has written the rows.
+	readRequestIDs func(visit func(dedup.Entry)) error
 	// deletionTimestamp is that of the oldest deletion that may hide cells of older files, or zero.
 	deletionTimestamp int64
 	// writeTimestamp replaces expiryTime as that field of the reference, unless it is zero.
@@ -78,6 +82,9 @@ func (j *job) mergeRows(sources []merge.Source, next *sortedFile) ([]*pb.FileRef
 		compact = merge.CompactVersions
 	}
 	if err := compact(j.ctx, sources, older, retention, output); err != nil {
+		return nil, err
+	}
+	if err := sink.writeRequestIDs(next); err != nil {
 		return nil, err
 	}
 	olderFiles, err := cutter.finishOlderFile(next)
@@ -167,10 +174,28 @@ func (s *rowSink) paceBytes(byteCount int) {
 
 func (s *rowSink) chargeBuffers() { s.memory.setBufferBytes(s.bufferBytes + s.GetIndexMemoryBytes()) }
 
+// writeRequestIDs leaves their last part in next.requestIDs.
+func (s *rowSink) writeRequestIDs(next *sortedFile) error {
+	if next.readRequestIDs == nil {
+		return nil
+	}
+	partBytes := int(max(s.memory.engine.config.MemoryBytes/requestPartShare, minRequestPartBytes))
+	return next.readRequestIDs(func(entry dedup.Entry) {
+		if len(next.requestIDs.Data) >= partBytes {
+			s.WriteSideBlockPart(next.requestIDs.TakePart())
+		}
+		next.requestIDs.AddEntry(entry)
+	})
+}
+
 // finishFile syncs the file, loads its index and filter, and returns its one reference.
 func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 	j := s.output.job
-	s.SetSideBlock(next.requestIDs.Data)
+	if err := s.memory.reserveCells(j.ctx, sstable.MeasureRanges(s.rangeTombstones)); err != nil {
+		return nil, err
+	}
+	defer s.memory.releaseCells()
+	s.SetSideBlock(next.requestIDs.TakePart())
 	properties, err := s.Finish()
 	if err != nil {
 		return nil, err
@@ -204,8 +229,10 @@ func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
 		reference.DeletionTimestamp = min(cmp.Or(next.deletionTimestamp, deletedNow), clusterTime)
 	}
 	tombstoneLimitBytes := min(max(j.engine.config.MemoryBytes/tombstoneMemoryShare, minTombstoneLimit), maxTombstoneLimit)
-	reference.IsMarkedForCompaction = int64(s.largestTombstoneBytes) > tombstoneLimitBytes
+	rowTombstoneBytes := int64(s.largestTombstoneBytes)
+	reference.IsMarkedForCompaction = rowTombstoneBytes > 0 && rowTombstoneBytes+sumRowTombstoneBytes(next.set.files[:next.olderCount]) > tombstoneLimitBytes
 	opened := j.engine.openFile(reference)
+	opened.rowTombstoneBytes = rowTombstoneBytes
 	j.openFiles = append(j.openFiles, opened)
 	s.describeWindow(opened, next, properties.MaxTimestamp)
 	if err := opened.reader.Warm(j.ctx); err != nil {

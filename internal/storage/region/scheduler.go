@@ -174,6 +174,7 @@ func (s *scheduler) findDueJobs() {
 	}
 	s.reserveMemory()
 	s.engine.compareWithFreeSpace(regions)
+	s.limitRangeTombstones(regions)
 	s.updateImpairment(regions)
 	s.planFlushes(regions)
 	s.startExpiryReset(regions)
@@ -195,6 +196,7 @@ func (s *scheduler) planRegion(r *Region) {
 	}
 	r.writeLoad.manifestBytes.Store(int64(proto.Size(set.manifest)))
 	r.schedule.storedBytes = 0
+	r.writeLoad.tombstones.measureFiles(set, s.engine.config.MemoryBytes)
 	for _, reference := range set.manifest.Files {
 		r.schedule.storedBytes += int64(reference.File.SizeBytes)
 	}
@@ -258,7 +260,7 @@ func (e *Engine) needsUrgentCompaction() bool {
 	var debtBytes uint64
 	for _, r := range e.listRegions() {
 		last := r.compactor.getLastPlan()
-		if last.unmergedFileCount >= urgentFileCount {
+		if last.unmergedFileCount >= urgentFileCount || r.writeLoad.tombstones.refusesRanges.Load() || r.writeLoad.tombstones.refusesColumns.Load() {
 			return true
 		}
 		debtBytes += last.debtBytes

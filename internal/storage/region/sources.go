@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync/atomic"
 
@@ -50,6 +51,8 @@ type file struct {
 	stored         storedfile.Reader
 	reader         *sstable.Reader
 	engine         *Engine
+	// rowTombstoneBytes is rowSink.largestTombstoneBytes, or zero if another process has written the file.
+	rowTombstoneBytes int64
 }
 
 func (e *Engine) openFile(reference *pb.FileReference) *file {
@@ -79,15 +82,30 @@ func (f *file) canServe(reference *pb.FileReference) bool {
 func (f *file) hasRequestIDs(floor int64) bool { return f.reference.NewestRequestTime >= max(floor, 1) }
 
 // readRequestIDs calls visit for the file's request ids at or above floor.
-func (f *file) readRequestIDs(floor int64, visit func(dedup.Entry)) error {
+func (f *file) readRequestIDs(ctx context.Context, floor int64, visit func(dedup.Entry)) error {
+	return f.useRequestBlock(ctx, floor, func(data []byte) error { return dedup.DecodeBlock(data, floor, visit) })
+}
+
+// useRequestBlock calls useData unless the file has no request id at or above floor. It first waits for
+// the memory, because all parts of a split may open or compact at once, each with all ids of their parent.
+func (f *file) useRequestBlock(ctx context.Context, floor int64, useData func([]byte) error) error {
 	if !f.hasRequestIDs(floor) {
 		return nil
+	}
+	memory := jobMemory{engine: f.engine}
+	defer memory.releaseCells()
+	blockBytes, err := f.reader.GetSideBlockBytes()
+	if err == nil {
+		err = memory.reserveCells(ctx, blockBytes)
+	}
+	if err != nil {
+		return err
 	}
 	data, err := f.reader.ReadSideBlock()
 	if err != nil {
 		return err
 	}
-	return dedup.DecodeBlock(data, floor, visit)
+	return useData(data)
 }
 
 // newSourceSet takes the files of manifest from openFiles, or opens them.

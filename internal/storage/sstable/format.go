@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/kobalt-grid/regiondb/internal/base/prefetch"
 	"github.com/kobalt-grid/regiondb/internal/protocol/columnar"
@@ -82,6 +83,16 @@ type metadata struct {
 	sideBlock                   handle
 	version                     uint32
 	partitions, bloomPartitions pinnedBlocks
+	// rangeTombstoneBytes is the memory of rangeTombstones in a Reader.
+	rangeTombstoneBytes int
+}
+
+// MeasureRanges returns the memory of decoded ranges, which exceeds their encoding.
+func MeasureRanges(ranges []row.Range) (sizeBytes int) {
+	for _, keys := range ranges {
+		sizeBytes += int(unsafe.Sizeof(keys)) + len(keys.Start) + len(keys.End)
+	}
+	return sizeBytes
 }
 
 // A prefetch of maxPrefetchBytes takes about as long as one cache miss.

@@ -37,13 +37,21 @@ func (r *Reader) GetTimestampBound() (timestamp int64, isExact bool) {
 	return math.MaxInt64, false
 }
 
+// GetRangeTombstoneBytes returns the memory that the file's range tombstones take now. It performs no I/O.
+func (r *Reader) GetRangeTombstoneBytes() int {
+	if r.isLoaded.Load() {
+		return r.metadata.rangeTombstoneBytes
+	}
+	return 0
+}
+
 // ReadSideBlock returns the data given to Writer.SetSideBlock, or nil.
 func (r *Reader) ReadSideBlock() ([]byte, error) {
 	file, err := r.getMetadata(true)
 	if err != nil || file.sideBlock.length == 0 {
 		return nil, err
 	}
-	return r.loadBlock(file.sideBlock, merge.AccessBulk, true, nil)
+	return r.loadUncachedBlock(file.sideBlock, nil)
 }
 
 // GetSideBlockBytes returns the stored size of the side block.

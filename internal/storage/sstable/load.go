@@ -63,6 +63,22 @@ func (r *Reader) loadBlock(location handle, access merge.Access, mayBlock bool, 
 	return r.decodeBlock(&buffers.payload, buffers.stored, location, access, validate)
 }
 
+// loadUncachedBlock is a blocking loadBlock that holds a large block only once, unless that is compressed.
+func (r *Reader) loadUncachedBlock(location handle, validate func([]byte) error) ([]byte, error) {
+	if location.length <= blockcache.MaxBlockBytes {
+		return r.loadBlock(location, merge.AccessBulk, true, validate)
+	}
+	stored, err := r.readStoredBlocks(nil, location)
+	if err != nil {
+		return nil, err
+	}
+	var buffer []byte
+	if stored[len(stored)-trailerBytes] == 0 { // Without a codec, the payload is copied onto itself.
+		buffer = stored
+	}
+	return r.decodePayload(&buffer, stored, location, validate)
+}
+
 // readStoredBlock returns a verified block in the memory of buffer. Without mayBlock it reads only
 // a small block from the page cache, which is cheaper than repeating the request on another
 // goroutine. Only a blocking read repairs damage.
@@ -190,7 +206,7 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 		return nil, err
 	}
 	file := new(metadata)
-	payload, err := r.loadBlock(decodeHandle(footer), merge.AccessBulk, true, file.decodePayload)
+	payload, err := r.loadUncachedBlock(decodeHandle(footer), file.decodePayload)
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +230,7 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 	file.rangeTombstones = slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty)
 	file.isClipped = !r.bounds.Contains(file.FirstKey) || !r.bounds.Contains(file.LastKey)
 	file.version = binary.LittleEndian.Uint32(footer[handleBytes:])
-	file.hasRangeTombstones = len(file.rangeTombstones) > 0
+	file.hasRangeTombstones, file.rangeTombstoneBytes = len(file.rangeTombstones) > 0, MeasureRanges(file.rangeTombstones)
 	r.metadata = *file
 	r.metadata.listPartitions()
 	r.isLoaded.Store(true)

@@ -47,6 +47,10 @@ type Writer struct {
 	suffixes    suffixSummaryBuilder
 	suffixRange columnar.SuffixRangeBuilder
 	sideBlock   []byte
+	// topIndex is nil until the rows and partitions are written.
+	topIndex []byte
+	// sideChecksum covers the parts of the side block that are written, which metadata.sideBlock locates.
+	sideChecksum uint32
 	// blockTimestamps are those of the unfinished block.
 	fileTimestamps, blockTimestamps timestampBounds
 	metadata                        metadata
@@ -64,8 +68,42 @@ func NewWriter(output io.Writer, blockBytes int) *Writer {
 // SetRangeTombstones sets the file's sorted, disjoint range tombstones.
 func (w *Writer) SetRangeTombstones(tombstones []row.Range) { w.metadata.rangeTombstones = tombstones }
 
-// SetSideBlock sets opaque data that only Reader.ReadSideBlock reads.
+// SetSideBlock sets opaque data that only Reader.ReadSideBlock reads, or the rest of it after WriteSideBlockPart.
 func (w *Writer) SetSideBlock(data []byte) { w.sideBlock = data }
+
+// WriteSideBlockPart writes the next bytes of a side block that is too large to hold. It follows the last row.
+// Such a block is not compressed. Finish reports an error.
+func (w *Writer) WriteSideBlockPart(data []byte) {
+	w.finishRows()
+	w.flushBuffer()
+	location := &w.metadata.sideBlock
+	if location.length == 0 {
+		location.offset, w.sideChecksum = w.offset, uint32(w.offset)
+	}
+	if w.err = cmp.Or(w.err, checkBlockSize(int(location.length)+len(data))); w.err == nil {
+		_, w.err = w.output.Write(data)
+	}
+	location.length += uint32(len(data))
+	w.sideChecksum = computeChecksum(data, uint64(w.sideChecksum))
+}
+
+func (w *Writer) finishSideBlock() {
+	switch location := &w.metadata.sideBlock; {
+	case location.length > 0:
+		w.WriteSideBlockPart(w.sideBlock)
+		w.buffer, location.length = appendTrailer(w.buffer, nil, 0, uint64(w.sideChecksum)), location.length+trailerBytes
+		w.offset = location.getEnd()
+	case len(w.sideBlock) > 0:
+		*location = w.writeBlock(w.sideBlock)
+	}
+}
+
+func checkBlockSize(payloadBytes int) error {
+	if payloadBytes > maxDecodedBytes {
+		return fmt.Errorf("write block of %d bytes: limit is %d", payloadBytes, maxDecodedBytes)
+	}
+	return nil
+}
 
 func (w *Writer) checkKey(key []byte) error {
 	if w.err == nil && (bytes.Compare(key, w.lastKey) <= 0 || len(key) > row.MaxKeyBytes) {
@@ -163,8 +201,8 @@ func (w *Writer) writeBlock(payload []byte) handle {
 
 // writeEncodedBlock stores payload as it is if compress is nil.
 func (w *Writer) writeEncodedBlock(payload []byte, compress func([]byte) ([]byte, byte)) handle {
-	if len(payload) > maxDecodedBytes {
-		w.err = cmp.Or(w.err, fmt.Errorf("write block of %d bytes: limit is %d", len(payload), maxDecodedBytes))
+	if err := checkBlockSize(len(payload)); err != nil {
+		w.err = cmp.Or(w.err, err)
 		return handle{}
 	}
 	start, codec := len(w.buffer), byte(0)
@@ -205,22 +243,27 @@ func (w *Writer) flushBuffer() {
 // GetSideBlockBytes returns the stored size of the side block after Finish.
 func (w *Writer) GetSideBlockBytes() uint64 { return uint64(w.metadata.sideBlock.length) }
 
-// Finish writes the rest of the file. A file may have no rows.
-func (w *Writer) Finish() (Properties, error) {
+func (w *Writer) finishRows() {
+	if w.topIndex != nil {
+		return
+	}
 	w.finishColumnarBlock()
 	w.finishRowBlock()
 	if w.fileTimestamps != noTimestamps {
 		w.metadata.MinTimestamp, w.metadata.MaxTimestamp = w.fileTimestamps.lowest, w.fileTimestamps.highest
 	}
-	topIndex := w.writePartitions()
-	if len(w.sideBlock) > 0 {
-		w.metadata.sideBlock = w.writeBlock(w.sideBlock)
-	}
+	w.topIndex = w.writePartitions()
+}
+
+// Finish writes the rest of the file. A file may have no rows.
+func (w *Writer) Finish() (Properties, error) {
+	w.finishRows()
+	w.finishSideBlock()
 	w.metadata.suffixes = w.suffixes.finishSummary()
 	if !w.isVersion3 {
 		w.metadata.suffixRange = w.suffixRange.GetRange()
 	}
-	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, topIndex))
+	metadataBlock := w.writeBlock(w.metadata.appendEncoding(make([]byte, 0, MeasureRanges(w.metadata.rangeTombstones)), w.topIndex))
 	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), w.getFormatVersion()), magic...), nil)
 	w.flushBuffer()
 	bytesutil.ReleaseBuffer(w.buffer)

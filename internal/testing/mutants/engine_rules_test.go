@@ -90,7 +90,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a compaction carries request ids",
-		"storage/region/compact.go", "input.readRequestIDs(horizon.GetStorageFloor(),", "input.readRequestIDs(1<<62,",
+		"storage/region/compact.go", "input.readRequestIDs(j.ctx, horizon.GetStorageFloor(),", "input.readRequestIDs(j.ctx, 1<<62,",
 		"storage/region", "LateRetryDoesNotRestore|EngineMatchesModel",
 	},
 	{
