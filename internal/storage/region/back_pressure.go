@@ -25,6 +25,10 @@ const starvationAge, starvedPercent = 2 * time.Second, 42
 // a transaction of the metastore, which the flushes and the takeovers that may follow must fit.
 const MaxManifestBytes = 8 << 20
 
+// Newer writes leave them 1/requestIDReserveDivisor more than the excess request ids take, because
+// only time frees those, and their count lags by a tick.
+const requestIDReserveDivisor = 6
+
 // stalledFlushDuration without a completed flush distinguishes an outage from back pressure.
 const stalledFlushDuration = 5 * time.Second
 
@@ -109,7 +113,7 @@ func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation, age time.
 	if err := l.checkManifestSize(); err != nil {
 		return err
 	}
-	if err := l.tombstones.checkDeletion(l.regionID, mutation); err != nil {
+	if err := l.tombstones.checkDeletion(l.regionID, mutation, age); err != nil {
 		return err
 	}
 	if err := l.checkGrowth(); err != nil && mutation != nil &&
@@ -184,13 +188,16 @@ func (e *Engine) classifyTables(regions []*Region) {
 func (l *writeLoad) shouldRefuseWrite(age time.Duration) bool {
 	e := l.engine
 	startBytes, endBytes := e.memory.getMemtableBytes(refusalPercent), e.memory.getMemtableBytes(memtablePercent)
-	if l.isLight.Load() {
+	usedBytes := e.memory.sumWriteBytes()
+	switch {
+	case l.isLight.Load():
 		overshootBytes := e.largestRecordBytes.Load()
 		startBytes, endBytes = e.memory.getMemtableBytes(starvedPercent)+overshootBytes, e.memory.getMemtableBytes(writeBufferPercent)+overshootBytes
-	} else if age > starvationAge {
+	case age > starvationAge:
 		startBytes = e.memory.getMemtableBytes(starvedPercent)
 		endBytes = startBytes
+	default:
+		usedBytes += (usedBytes - e.memory.memtables.Load()) / requestIDReserveDivisor
 	}
-	usedBytes := e.memory.sumWriteBytes()
 	return usedBytes > startBytes && rand.Int64N(endBytes-startBytes+1) < usedBytes-startBytes
 }

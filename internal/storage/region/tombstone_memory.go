@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -12,8 +13,9 @@ import (
 
 // An open file keeps its range tombstones in memory, and only a purge drops them. While those of all regions exceed
 // 1/rangeTombstoneShare of Config.MemoryBytes, or minTombstoneLimit if that is more, the regions with more than an equal part
-// of that limit are purged. From refusedTombstoneFactor times the limit, they also refuse range deletions.
-const rangeTombstoneShare, refusedTombstoneFactor = 32, 4
+// of that limit are purged. From refusedTombstoneFactor times the limit, they also refuse range deletions,
+// and from starvedTombstoneFactor times even those that have waited for starvationAge.
+const rangeTombstoneShare, refusedTombstoneFactor, starvedTombstoneFactor = 32, 4, 12
 
 // A region refuses column deletions while the tombstones of one row may have 1/refusedRowShare of Config.MemoryBytes.
 // The compaction that tombstoneMemoryShare has requested is then far behind, or needs an unreadable file.
@@ -22,16 +24,16 @@ const refusedRowShare = 4
 // tombstoneLoad describes the tombstones of a region's files that take memory.
 type tombstoneLoad struct {
 	// sizeBytes is that of the range tombstones. It belongs to the scheduler.
-	sizeBytes                                 int64
-	needsPurge, refusesRanges, refusesColumns atomic.Bool
+	sizeBytes                                                       int64
+	needsPurge, refusesRanges, refusesStarvedRanges, refusesColumns atomic.Bool
 }
 
 // checkDeletion takes a nil mutation for the deletion of a range.
-func (l *tombstoneLoad) checkDeletion(regionID uint64, mutation *row.Mutation) error {
+func (l *tombstoneLoad) checkDeletion(regionID uint64, mutation *row.Mutation, age time.Duration) error {
 	deletesColumn := func(operation row.Operation) bool { return operation.Kind == row.DeleteColumn }
 	var kind string
 	switch {
-	case mutation == nil && l.refusesRanges.Load():
+	case mutation == nil && l.refusesRanges.Load() && (age <= starvationAge || l.refusesStarvedRanges.Load()):
 		kind = "range"
 	case mutation != nil && l.refusesColumns.Load() &&
 		(slices.ContainsFunc(mutation.Operations, deletesColumn) || slices.ContainsFunc(mutation.ElseOperations, deletesColumn)):
@@ -75,6 +77,7 @@ func (s *scheduler) limitRangeTombstones(regions []*Region) {
 		load := &r.writeLoad.tombstones
 		needsPurge := totalBytes > limitBytes && load.sizeBytes > limitBytes/int64(len(regions))
 		load.refusesRanges.Store(needsPurge && totalBytes > refusedTombstoneFactor*limitBytes)
+		load.refusesStarvedRanges.Store(needsPurge && totalBytes > starvedTombstoneFactor*limitBytes)
 		if load.needsPurge.Swap(needsPurge) != needsPurge {
 			s.planRegion(r)
 		}

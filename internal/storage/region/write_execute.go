@@ -17,6 +17,8 @@ const (
 	maxRecordBytes = 56 << 20
 	// A record whose delta and result exceed maxRecordWithResultBytes has a reference to the result.
 	maxRecordWithResultBytes = 48 << 20
+	// A result above minChargedResultBytes is charged at once, because a tick of such writes can exceed the ids' share.
+	minChargedResultBytes = 128
 )
 
 // executeWrite logs and applies a write, or finds that it is a duplicate. It
@@ -72,6 +74,9 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	}
 	if err := r.appendRecord(scratch, now.ClusterTime); err != nil {
 		return pendingReply{}, err
+	}
+	if resultBytes := len(built.result); resultBytes > minChargedResultBytes && resultBytes <= dedup.MaxSmallResultBytes && !id.IsZero() {
+		r.engine.memory.requestIDs.Add(int64(resultBytes)) // until the tables are counted again
 	}
 	if unloggedResult != nil {
 		built.result = unloggedResult
