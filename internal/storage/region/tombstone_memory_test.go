@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -67,7 +68,7 @@ func TestDeletionsAreRefusedWhileNoCompactionDropsTheirTombstones(t *testing.T) 
 					}
 					return nil
 				})
-				go h.region.Compact(h.t.Context())
+				go func() { assert.NoError(h.t, h.region.Compact(h.t.Context())) }()
 				h.advanceTime(time.Second)
 				index := 0
 				for ; deleteKeys(h, index) == nil; index++ {
