@@ -1,6 +1,6 @@
 # The known losses and wrong answers of 0.6.0
 
-**Decision.** Each loss or wrong answer that the manual or the journal of 0.6.0 assumed away was read again. It is fixed, or has a proof and a test that is expected to fail, or breaks no promise. All of this is a model's work.
+**Decision.** Each loss or wrong answer that the manual or the journal of 0.6.0 assumed away was read again. It is fixed, or has a proof and a test that is expected to fail, or breaks no promise. The exception is [a frozen clock](bug-K25-suspend.md), whose fix is off by default. All of this is a model's work.
 
 ## No fix exists
 
@@ -8,7 +8,6 @@ Each proof gives two runs in which the nodes see the same, and need opposite dec
 
 | Loss or wrong answer | What preventing it would cost in the ordinary run |
 | --- | --- |
-| [A frozen clock](bug-K25-suspend.md) | A second round trip for every read |
 | [Two older disks beside a lost one](bug-L88-damaged-last-entry.md) | Nothing prevents it; a warning would be in every declaration |
 | [Guests of one host, or an unnamed rack](bug-L271-containers-count-as-machines.md) | No cluster of virtual machines starts |
 | [A forward step of most clocks](bug-L42-minority-clock-at-restart.md) | Expired cells are returned after each correction of slow clocks; this was built |

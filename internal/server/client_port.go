@@ -58,7 +58,7 @@ func (s *Server) serveClients() {
 		Replica:           s.catalog,
 		ClusterID:         s.clusterID,
 		IsFollowing:       s.isFollowingCatalog,
-		GetLeasedSnapshot: s.getLeasedCatalog,
+		GetLeasedSnapshot: s.getConfirmedCatalog,
 		Synchronize:       s.synchronizeCatalog,
 		Authorize:         access.Authorize,
 	})
@@ -96,6 +96,17 @@ func (s *Server) serveClients() {
 func (s *Server) isFollowingCatalog() bool {
 	lessee := s.current.Load().lease
 	return lessee.IsValid() && lessee.HasCoordinatorContact()
+}
+
+// getConfirmedCatalog is getLeasedCatalog for an answer that no region admits.
+func (s *Server) getConfirmedCatalog() (snapshot *catalog.Snapshot, isLeased bool) {
+	current := s.current.Load()
+	if snapshot, isLeased = s.getLeasedCatalog(); !isLeased || !s.config.ConfirmsReads {
+		return snapshot, isLeased
+	}
+	ctx, cancel := context.WithTimeout(current.ctx, regionWaitTimeout)
+	defer cancel()
+	return snapshot, current.lease.WaitUntilConfirmed(ctx) == nil
 }
 
 // synchronizeCatalog waits until the replica has every committed change.

@@ -85,6 +85,7 @@ func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 // pinView returns a view of target's region that was current while this server
 // owned the region, at some instant after the request's arrival.
 func (r *reader) pinView(target *clientrpc.Target) (view region.View, route *pb.Route, err error) {
+	r.from.needsConfirmation = r.server.config.ConfirmsReads
 	_, err = r.server.admitRequest(&r.from, target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool {
 		owned.PrefetchRead()
 		view, route = owned.AcquireView(), owned.route

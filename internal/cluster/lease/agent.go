@@ -134,6 +134,7 @@ func (a *Agent) runTick() {
 	}
 	a.grantor.updateAccused(a.timeout.duration)
 	if a.lessee != nil {
+		a.lessee.repeatConfirmations()
 		a.lessee.renewLease(now)
 	}
 }

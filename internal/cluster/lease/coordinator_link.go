@@ -57,7 +57,8 @@ func (l *coordinatorLink) sendDueHeartbeat(now, lease time.Duration) {
 	}
 	switch elapsed := now - l.callTime + tickInterval/2; {
 	case !l.isOutstanding:
-		if elapsed >= interval || now-l.failureTime >= retryDelay && !slices.Equal(l.accused, agent.grantor.accused) {
+		isAwaited := l.lessee.confirmations.isOverdue() && now-l.callTime >= tickInterval/2
+		if elapsed >= interval || isAwaited || now-l.failureTime >= retryDelay && !slices.Equal(l.accused, agent.grantor.accused) {
 			l.waitStart = now
 			l.sendHeartbeat(now, lease)
 		}
@@ -80,13 +81,14 @@ func (l *coordinatorLink) sendHeartbeat(now, lease time.Duration) {
 		return !isConnected && !slices.Contains(l.accused, incarnation)
 	})
 	l.callTime, l.isOutstanding, l.lease = now, true, lease
+	callCount := l.lessee.confirmations.callCount
 	l.client.Send(heartbeatMethod, encodeMessage(&pb.Heartbeat{
 		Incarnation: l.lessee.incarnation, ProcessId: agent.config.ProcessID, LeaseNanoseconds: new(int64(lease)), AccusedIncarnations: l.accused,
 		WallMicroseconds: agent.config.Time.GetWallTime(),
-	}), func(reply []byte, err error) { l.handleReply(now, reply, err) })
+	}), func(reply []byte, err error) { l.handleReply(now, callCount, reply, err) })
 }
 
-func (l *coordinatorLink) handleReply(sendTime time.Duration, reply []byte, err error) {
+func (l *coordinatorLink) handleReply(sendTime time.Duration, callCount int64, reply []byte, err error) {
 	l.lessee.agent.mutex.Lock()
 	defer l.lessee.agent.mutex.Unlock()
 	if rpc.GetFailure(err) == rpc.FailureNone {
@@ -104,7 +106,7 @@ func (l *coordinatorLink) handleReply(sendTime time.Duration, reply []byte, err 
 		return
 	}
 	l.answeredTime = sendTime
-	l.lessee.applyCoordinatorGrant(sendTime, grant)
+	l.lessee.applyCoordinatorGrant(sendTime, callCount, grant)
 	if !l.lessee.HasEnded() {
 		l.sendDueHeartbeat(now, l.lessee.getCoordinatorLease(now))
 	}

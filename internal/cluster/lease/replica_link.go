@@ -33,6 +33,10 @@ type replicaLink struct {
 	// releaseTime is when the replica left the last segment, or never. The lessee then tells
 	// it to expect no more heartbeats.
 	releaseTime time.Duration
+	// confirmedCount is the number of calls of WaitUntilConfirmed that the replica has covered.
+	confirmedCount int64
+	// isConfirming stays set after a failure until the next tick.
+	isConfirming, hasConfirmationFailed bool
 }
 
 func (l *Lessee) findReplica(processID uint64) *replicaLink {

@@ -27,6 +27,7 @@ type serverFlags struct {
 	rack, journalDirectory   string
 	memoryMiB                int64
 	bypassPageCache          bool
+	confirmsReads            bool
 }
 
 func newServerCommand() *cobra.Command {
@@ -47,6 +48,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&f.journalDirectory, "journal-dir", "", "directory for the journal, on a disk whose syncs do not wait for compactions (default: --data-dir)")
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.bypassPageCache, "bypass-page-cache", false, "keep files out of the page cache, so that the budget covers all caching")
+	flags.BoolVar(&f.confirmsReads, "confirm-reads", false, "give each read a second round trip, so that none is stale after a pause that freezes this machine's clock")
 	return command
 }
 
@@ -86,6 +88,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		},
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newServerBudget(), BypassPageCache: f.bypassPageCache,
+		ConfirmsReads:    f.confirmsReads,
 		JournalDirectory: f.journalDirectory,
 		ListMounts:       procfs.GetMounts,
 		GetCPUTime:       processors.GetCPUTime,
