@@ -51,7 +51,7 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 		}
 		absentNames = nil
 		for _, server := range servers {
-			if !server.Live {
+			if !server.Live || server.IsProvisional() { // The former disks of the latter are absent.
 				absentNames = append(absentNames, server.Name)
 			}
 		}
@@ -67,7 +67,7 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 		return nil
 	})
 	if err == nil && len(absentNames) > 0 {
-		return rpc.Errorf(rpc.CodeConflict, "the data may remain on servers that are down (%s): start them and repeat this, or destroy their disks",
+		return rpc.Errorf(rpc.CodeConflict, "the data may remain on servers that are down or on other disks (%s): start them on their former disks and repeat this, or destroy those",
 			strings.Join(absentNames, ", "))
 	}
 	if err == nil { // Every region has flushed its changes meanwhile.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
@@ -159,5 +160,16 @@ func TestMountThatALaterOneHidesIsMissing(t *testing.T) {
 		mounts = newJournalMounts(root.MountID)
 		f.restartOnDisks([]string{"server-1"}, nil)
 		f.requireUnmounted("server-1", path)
+	})
+}
+
+func TestPurgeNamesAnUnmountedServer(t *testing.T) {
+	mount := diskMount
+	runMountedCluster(t, 4, false, &mount, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		mount = noMount
+		f.restartOnDisks([]string{"server-1"}, nil)
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, f.table.PurgeDeleted(t.Context(), client.Range{}), "on other disks (server-1)")
 	})
 }
