@@ -29,6 +29,8 @@ var errOvertakenEntry = errors.New("a retry would follow a later entry of the sa
 type entryWrite struct {
 	pending.Write
 	source rowWrite
+	// call is nil unless the write is protected by records.
+	call *pending.Call
 	// cookieID is the request id that the cookie of the call gives the write, in the table with cookieTableID.
 	cookieID      row.RequestID
 	cookieTableID uint64
@@ -128,7 +130,7 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 	for _, index := range listOvertakenIndexes(request.Entries, outcomes) {
 		setOutcome(index, fmt.Errorf("%s: %w", outcomes[index].Status.Message, errOvertakenEntry))
 	}
-	return stream.Send(&bigtablepb.MutateRowsResponse{Entries: outcomes})
+	return sendOutcomes(ctx, stream, writes, &bigtablepb.MutateRowsResponse{Entries: outcomes})
 }
 
 // applyWrites returns the write of each of sources, with its outcome, or an error of the whole call.

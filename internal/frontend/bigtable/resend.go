@@ -28,6 +28,8 @@ const (
 	maxEffectReadCount = 8
 	// schemaTimeout bounds the lookup of version limits, which needs a coordinator leader.
 	schemaTimeout = 2 * time.Second
+	// exactScopeSuffix separates each exact digest from the digests of other clients' writes.
+	exactScopeSuffix = "\x00"
 )
 
 var errEqualWrite = fmt.Errorf("an equal write may be this call's first attempt, and only one of the two was applied: %w", client.ErrOutcomeUnknown)
@@ -43,6 +45,18 @@ func isRepeatable(write rowWrite) bool {
 	return !hasToken(write) && classifyEntry(write) == classRepeatable
 }
 
+func isSetCell(operation *bigtablepb.Mutation) bool { return operation.GetSetCell() != nil }
+
+// sendOutcomes sends the reply to the batch of writes.
+func sendOutcomes(ctx context.Context, stream bigtablepb.Bigtable_MutateRowsServer, writes []entryWrite, reply *bigtablepb.MutateRowsResponse) error {
+	for index := range writes {
+		if write := &writes[index]; write.call != nil && write.ExactDigest != 0 {
+			return write.call.SendOutcomes(ctx, proto.Size(reply), func() error { return stream.Send(reply) })
+		}
+	}
+	return stream.Send(reply)
+}
+
 // beginRecordedCall matches writes against the records. The caller finishes the call once each write has its Err.
 func (s *Server) beginRecordedCall(ctx context.Context, tableName string, writes []*entryWrite, isBatch bool) (*pending.Call, error) {
 	// The Node client reads its clock again for each attempt.
@@ -52,6 +66,9 @@ func (s *Server) beginRecordedCall(ctx context.Context, tableName string, writes
 		recorded[index], write.MayBeUnread = &write.Write, isBatch && mayBeUnread && isRepeatable(write.source)
 		if !hasToken(write.source) {
 			write.Digest = hashWrite(scope, write.source, omitsTimestamps)
+			if omitsTimestamps && slices.ContainsFunc(write.source.GetMutations(), isSetCell) {
+				write.ExactDigest = hashWrite(scope+exactScopeSuffix, write.source, false)
+			}
 		}
 	}
 	return s.pendingWrites.BeginCall(ctx, recorded, !isBatch && mayBeUnread && isRepeatable(writes[0].source))
@@ -90,6 +107,7 @@ func (s *Server) applyRecordedWrites(ctx context.Context, table openedTable, wri
 	defer call.Finish()
 	results := table.mutateRows(ctx, slices.DeleteFunc(slices.Clone(writes), func(write *entryWrite) bool { return write.IsWithheld }))
 	for _, write := range writes {
+		write.call = call
 		var result client.BatchResult
 		if !write.IsWithheld {
 			result, results = results[0], results[1:]

@@ -23,8 +23,10 @@ type Digest uint64
 // Write is the change of one row by a Call.
 type Write struct {
 	// Digest is zero for a write that is not tracked.
-	Digest   Digest
-	Mutation *client.Mutation
+	Digest Digest
+	// ExactDigest is zero, or also covers what the caller changes in a resend; see outcomes.go.
+	ExactDigest Digest
+	Mutation    *client.Mutation
 	// MayBeUnread is set if the caller would resend the write after receiving the reply but not reading it.
 	MayBeUnread bool
 	// IsMatched is set by BeginCall if the write may be a resend. Mutation then has the id of
@@ -67,6 +69,8 @@ type Call struct {
 	liveIssueTime time.Time
 	// isLost is set once the caller may have given up the call.
 	isLost, isResolved bool
+	// hasReadOutcomes is set by SendOutcomes.
+	hasReadOutcomes bool
 	// matchedUnread has the unread records that the call repeats.
 	matchedUnread []unreadKey
 
@@ -118,7 +122,7 @@ func (t *Tracker) addCall(ctx context.Context, c *Call) error {
 		t.awaitEvent(ctx, t.ticked)
 	}
 	t.resolveAbandonedCalls(ctx, c)
-	if err := t.importLiveRecords(ctx, c.digests); err != nil {
+	if err := t.importLiveRecords(ctx, c.writes); err != nil {
 		return err
 	}
 	// A caller cancels an attempt before it sends the next, which may have begun already.
@@ -127,6 +131,11 @@ func (t *Tracker) addCall(ctx context.Context, c *Call) error {
 	}
 	if recordCount := t.file.countRecords(); recordCount+len(c.writes) > maxRecordCount {
 		return fmt.Errorf("callers have not confirmed the replies to %d writes, limit %d: %w", recordCount, maxRecordCount, admission.ErrExhausted)
+	}
+	for _, write := range c.writes {
+		if err := t.widenRecords(write); err != nil {
+			return err
+		}
 	}
 	t.matchUnread(c)
 	t.prioritizeUnsettledRecords(c.writes)
@@ -364,6 +373,7 @@ func (c *Call) Finish() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, write := range c.writes {
+		earlierCount := len(c.records)
 		// The caller may resend without reading the unknown outcome, and must then get the id that may still apply.
 		keepsRecord := write.MayBeUnread && !c.expiryTime.IsZero() && !write.IsSettled
 		if write.IsMatched && write.isUnknown() && !keepsRecord {
@@ -377,6 +387,9 @@ func (c *Call) Finish() {
 			t.addUnconfirmed([]*mappedRecord{write.record})
 		default:
 			write.record.isSettled, c.records = write.IsSettled, append(c.records, write.record)
+		}
+		for _, added := range c.records[earlierCount:] {
+			added.exactDigest = write.ExactDigest
 		}
 	}
 	c.unreadDigest = c.getUnreadDigest()
@@ -410,6 +423,9 @@ func (t *Tracker) resolveCall(c *Call, isConfirmed bool) {
 		setList(t.calls, digest, slices.DeleteFunc(t.calls[digest], func(indexed *Call) bool { return indexed == c }))
 	}
 	if !isConfirmed || t.addUnread(c) != nil {
+		if c.hasReadOutcomes {
+			c.narrowRecords()
+		}
 		t.addUnconfirmed(c.records)
 		return
 	}

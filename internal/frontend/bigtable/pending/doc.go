@@ -12,5 +12,6 @@
 //     that receive their replies are independent.
 //   - Until it expires, an unconfirmed record is deleted only after a caller has
 //     confirmed an unknown outcome for it. That call accounts for one more application.
+//   - An unconfirmed record gets its exact digest only after its caller has confirmed the outcome.
 //   - A matched write succeeds only if the id of no equal unconfirmed record may still apply.
 package pending

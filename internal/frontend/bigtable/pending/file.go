@@ -47,6 +47,8 @@ type mappedRecord struct {
 	mapped *record
 	// isSettled is Write.IsSettled, and is not stored.
 	isSettled bool
+	// exactDigest is that of the write whose finished call has the record, and is not stored.
+	exactDigest Digest
 }
 
 func (r *mappedRecord) mayStillApply() bool { return r.hasIssuedID() && !r.isSettled }

@@ -107,10 +107,14 @@ func (t *Tracker) importEndedFiles() error {
 	return nil
 }
 
-// importLiveRecords copies the predecessors' records that a call with digests may match. It waits
+// importLiveRecords copies the predecessors' records that writes may match. It waits
 // for those that have no id yet.
-func (t *Tracker) importLiveRecords(ctx context.Context, digests []Digest) error {
+func (t *Tracker) importLiveRecords(ctx context.Context, writes []*Write) error {
 	for len(t.predecessors.files) > 0 {
+		var digests []Digest
+		for _, write := range writes {
+			digests = append(digests, write.Digest, write.ExactDigest)
+		}
 		isComplete, err := t.tryImportLiveRecords(slices.Sorted(slices.Values(digests)))
 		if err != nil {
 			return fmt.Errorf("read the pending writes of another process: %w: %w", err, admission.ErrExhausted)

@@ -24,6 +24,8 @@ type frameHead struct {
 	frameType http2.FrameType
 	flags     http2.Flags
 	streamID  uint32
+	// payloadBytes is the length of the whole payload.
+	payloadBytes int
 	// value is the payload of a PING, or the error code of an RST_STREAM or a GOAWAY.
 	value uint64
 }
@@ -43,6 +45,7 @@ func (s *frameScanner) scanFrames(data []byte, onFrame func(head frameHead, endO
 			continue
 		}
 		head := frameHead{frameType: http2.FrameType(s.prefix[3]), flags: http2.Flags(s.prefix[4]), streamID: binary.BigEndian.Uint32(s.prefix[5:])}
+		head.payloadBytes = int(binary.BigEndian.Uint32(s.prefix[:]) >> 8)
 		switch head.frameType {
 		case http2.FrameHeaders, http2.FrameContinuation:
 			s.isInHeaderBlock = !head.flags.Has(http2.FlagHeadersEndHeaders)
@@ -53,7 +56,7 @@ func (s *frameScanner) scanFrames(data []byte, onFrame func(head frameHead, endO
 		default:
 		}
 		onFrame(head, totalBytes-len(data))
-		s.skipBytes = max(0, frameHeaderBytes+int(binary.BigEndian.Uint32(s.prefix[:])>>8)-s.prefixBytes)
+		s.skipBytes = max(0, frameHeaderBytes+head.payloadBytes-s.prefixBytes)
 		s.prefixBytes = 0
 	}
 }

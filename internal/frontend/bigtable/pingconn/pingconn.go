@@ -70,6 +70,8 @@ type Conn struct {
 	probeInterval atomic.Int64
 	// headerProbes has a channel for each stream whose headers ConfirmHeaders waits to be written.
 	headerProbes sync.Map
+	// messageProbes has a *messageProbe for each stream in ConfirmMessage.
+	messageProbes sync.Map
 
 	writeMutex sync.Mutex
 	sent       frameScanner
@@ -225,6 +227,8 @@ func (c *Conn) Write(data []byte) (int, error) {
 			c.expectsSizeUpdate.Store(false)
 		}
 		switch {
+		case head.frameType == http2.FrameData:
+			c.countSentData(head)
 		case head.frameType == http2.FrameHeaders && head.flags.Has(http2.FlagHeadersEndStream):
 			c.filter.removeCall(head.streamID)
 			c.awaitAck(head.streamID, nil)
@@ -285,9 +289,11 @@ func (c *Conn) ConfirmHeaders(ctx context.Context) bool {
 	streamID, probed := GetStreamID(ctx), make(chan struct{})
 	c.headerProbes.Store(streamID, probed) // gRPC writes on another goroutine, so SendProbe could precede the headers.
 	defer c.headerProbes.Delete(streamID)
-	if grpc.SendHeader(ctx, nil) != nil {
-		return false
-	}
+	return grpc.SendHeader(ctx, nil) == nil && c.waitForProbe(ctx, probed)
+}
+
+// waitForProbe reports whether the peer has acknowledged the ping of probed before ctx ends.
+func (c *Conn) waitForProbe(ctx context.Context, probed <-chan struct{}) bool {
 	select {
 	case <-probed:
 		return !c.HasEnded() && ctx.Err() == nil
