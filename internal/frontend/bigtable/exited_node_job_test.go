@@ -15,7 +15,7 @@ import (
 // formatNodeBatch sets k1 at a timestamp. Its invalid entries make the reply longer than a flow-control window.
 func formatNodeBatch(timestamp, invalidCount int) string {
 	write := fmt.Sprintf(`mutations { set_cell { family_name: "a" column_qualifier: "q" timestamp_micros: %d value: "1" } }`, timestamp)
-	return formatEntry("k1", write) + strings.Repeat(formatEntry("", write), invalidCount)
+	return formatEntry("k1", write) + strings.Repeat("entries {} ", invalidCount)
 }
 
 // runNodeJob sends batch from a caller whose packets are lost from cutDelay on, and then ends its connection. Each packet
