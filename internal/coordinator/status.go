@@ -202,7 +202,7 @@ func (r *statusReporter) addServerStatus(status *pb.ClusterStatus, c clusterView
 			}
 			serverStatus.DiskFreeBytes, serverStatus.DiskCapacityBytes = sample.report.DiskFreeBytes, sample.report.DiskCapacityBytes
 		}
-		if server.Live && !server.IsDemoted() && !c.Settings.BalancerPaused {
+		if server.Live && !server.IsDemoted() && !server.IsProvisional() && !c.Settings.BalancerPaused {
 			serverStatus.DisplacedRegionCount = uint64(min(len(r.listAwaitedReturns(c, server)), c.countReturnable(server)))
 		}
 		serverStatus.Impairment = cmp.Or(serverStatus.Impairment, server.DemotionCause)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
@@ -171,5 +172,22 @@ func TestPurgeNamesAnUnmountedServer(t *testing.T) {
 		f.restartOnDisks([]string{"server-1"}, nil)
 		time.Sleep(10 * time.Second)
 		require.ErrorContains(t, f.table.PurgeDeleted(t.Context(), client.Range{}), "on other disks (server-1)")
+	})
+}
+
+func TestServersCanStopBesideAnUnmountedOne(t *testing.T) {
+	mount := diskMount
+	runMountedCluster(t, 6, false, &mount, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		names := f.listFileHolders(f.listRegions()[0])
+		mount = noMount
+		f.restartOnDisks(names[1:2], nil)
+		mount = diskMount
+		f.restartOnDisks(names[:1], f.Disks)
+		time.Sleep(3 * time.Minute)
+		for name := range f.Servers {
+			require.NoError(t, health.CheckStop(f.getStatus(), name), name)
+		}
+		f.requireRows()
 	})
 }

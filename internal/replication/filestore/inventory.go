@@ -62,7 +62,7 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region, serve
 		result.servers[server.Id] = reported
 		earlier := previous.servers[server.Id]
 		recordAvailability := func(isImpaired bool) {
-			reported.isUnavailable = !reported.hasAnswered || isImpaired || r.store.isSuspected(server.Id)
+			reported.isUnavailable = !reported.hasAnswered || isImpaired || server.IsProvisional() || r.store.isSuspected(server.Id)
 			if !reported.isUnavailable && !r.store.isSlowPeer(server.Id) {
 				return
 			}

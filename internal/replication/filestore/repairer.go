@@ -148,10 +148,10 @@ func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Reg
 	}
 	for _, reference := range manifest.ListAllFiles() {
 		file, serverIDs := reference.File, targetIDs
-		// A full or provisional disk accepts no copy, so a file that it lacks has a replica set of its own.
+		// A full disk accepts no copy, so a file that it lacks has a replica set of its own.
 		request.IsExcluded = func(serverID uint64) bool {
 			lacksCopy := !slices.Contains(file.ReplicaServerIds, serverID) || known.isMissing(serverID, file)
-			return isExcluded(serverID) || lacksCopy && (isFull(r.store.config.Membership.GetServer(serverID)) || r.store.isProvisional(serverID))
+			return isExcluded(serverID) || lacksCopy && isFull(r.store.config.Membership.GetServer(serverID))
 		}
 		acceptingIDs := r.omitSlowServers(targetIDs, file)
 		if p.replicaServerIDs != nil && len(acceptingIDs) < len(targetIDs) || slices.ContainsFunc(serverIDs, request.IsExcluded) {
@@ -164,9 +164,7 @@ func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Reg
 			// No listed server is dropped without a full set in two racks: it may return with its copy.
 			serverIDs = joinServerIDs(serverIDs, file.ReplicaServerIds)
 		}
-		p.addFile(file, serverIDs, func(serverID uint64) bool {
-			return known.isMissing(serverID, file) && !known.isUnavailable(serverID) && !r.store.isProvisional(serverID)
-		})
+		p.addFile(file, serverIDs, func(serverID uint64) bool { return known.isMissing(serverID, file) && !known.isUnavailable(serverID) })
 	}
 	return p
 }

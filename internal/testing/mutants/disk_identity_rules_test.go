@@ -24,9 +24,9 @@ var diskIdentityMutants = []mutant{
 		"coordinator", "UnmountedServersReceiveNoRegion",
 	},
 	{
-		"repair copies no file to a provisional server",
-		"replication/filestore/plan.go", "return s.config.Membership.GetServer(serverID).IsProvisional()", "return false",
-		"coordinator", "UnmountedServersReceiveNoRegion",
+		"repair replaces a provisional server",
+		"replication/filestore/inventory.go", " server.IsProvisional() ||", "",
+		"coordinator", "ServersCanStopBesideAnUnmountedOne",
 	},
 	{
 		"a provisional server owns no region",

@@ -41,7 +41,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"a repair needs no copy on a full disk",
-		"replication/filestore/repairer.go", "&& (isFull(", "&& (false && isFull(",
+		"replication/filestore/repairer.go", "|| lacksCopy && isFull(", "|| false && lacksCopy && isFull(",
 		"replication/filestore", "FullRack",
 	},
 	{
