@@ -51,6 +51,7 @@ func listAllKinds() []Kind {
 		{Name: "kill", listTargets: nodes, begin: (*Injector).killNode, isMasked: always},
 		{Name: "kill_coordinator", listTargets: coordinators, begin: (*Injector).killNode, isMasked: always},
 		{Name: "kill_all", listTargets: nodes, begin: (*Injector).killAllNodes},
+		{Name: "kill_coordinator_majority", listTargets: coordinators, begin: (*Injector).killCoordinatorMajority},
 		{Name: "restart", listTargets: nodes, begin: (*Injector).stopNode, isMasked: always},
 		{Name: "immediate_restart", listTargets: nodes, begin: (*Injector).crashAndStartNode, isMasked: always},
 		{Name: "pause", listTargets: nodes, begin: (*Injector).pauseNode, isMasked: always},
@@ -76,6 +77,7 @@ func listAllKinds() []Kind {
 		{Name: "failing_disk", listTargets: servers, begin: (*Injector).failDisk, isMasked: always, isSupported: implementsInterface[DiskInterceptor], MayFailStart: true},
 
 		{Name: "isolate", listTargets: nodes, begin: (*Injector).isolateNode, isMasked: always},
+		{Name: "isolate_all", listTargets: nodes, begin: (*Injector).isolateAllNodes},
 		{Name: "isolate_from_coordinators", listTargets: servers, begin: (*Injector).isolateFromCoordinators, isMasked: always},
 		{Name: "partition", listTargets: nodes, begin: (*Injector).divideNodes, isMasked: (*Injector).meetsAvailabilityRule},
 		{Name: "partial_partition", listTargets: nodes, begin: (*Injector).cutSomeLinks, isMasked: always},
@@ -96,6 +98,10 @@ func listAllKinds() []Kind {
 		{Name: "second_leader", listTargets: coordinators, begin: (*Injector).addLeader, isMasked: always, isSupported: implementsInterface[MetastoreInterceptor]},
 		{Name: "unknown_outcomes", listTargets: coordinators, begin: (*Injector).failMetastoreCalls, isMasked: always, isSupported: implementsInterface[MetastoreInterceptor]},
 
+		{Name: "kill_chain", IsScenario: true, listTargets: nodes, begin: (*Injector).killChain, isMasked: (*Injector).meetsAvailabilityRule},
+		{Name: "lease_pauses", IsScenario: true, listTargets: nodes, begin: (*Injector).pauseRepeatedly, isMasked: always},
+		{Name: "crash_loop", IsScenario: true, listTargets: nodes, begin: (*Injector).crashRepeatedly, isMasked: always},
+		{Name: "flapping", IsScenario: true, listTargets: nodes, begin: (*Injector).isolateRepeatedly, isMasked: always},
 		{Name: "link_matrix", IsScenario: true, listTargets: nodes, begin: (*Injector).applyLinkMatrix, isMasked: (*Injector).meetsAvailabilityRule},
 		{Name: "absent_node", IsScenario: true, listTargets: nodes, begin: (*Injector).cutLinksWhileAbsent, isMasked: (*Injector).meetsAvailabilityRule},
 		{Name: "restart_without_coordinator", IsScenario: true, listTargets: coordinators, begin: (*Injector).restartWhileAbsent, isMasked: always},

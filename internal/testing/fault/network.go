@@ -32,6 +32,15 @@ func (i *Injector) isolateNode(ctx context.Context, node string) error {
 	return i.addCuts(ctx, listSymmetricCuts([]string{node}, i.listOtherNodes(node)))
 }
 
+// isolateAllNodes cuts every link between two nodes.
+func (i *Injector) isolateAllNodes(ctx context.Context, _ string) error {
+	var cuts []Cut
+	for _, node := range i.listNodes() {
+		cuts = append(cuts, listCuts([]string{node}, i.listOtherNodes(node))...)
+	}
+	return i.addCuts(ctx, cuts)
+}
+
 // isolateFromCoordinators leaves an owner that can still append to its log.
 func (i *Injector) isolateFromCoordinators(ctx context.Context, server string) error {
 	return i.addCuts(ctx, listSymmetricCuts([]string{server}, i.cluster.ListCoordinatorNames()))

@@ -38,6 +38,12 @@ func (i *Injector) killAllNodes(context.Context, string) error {
 	return i.killNodes(i.listRunningNodes()...)
 }
 
+// killCoordinatorMajority kills first, and as many others as leave a minority running.
+func (i *Injector) killCoordinatorMajority(_ context.Context, first string) error {
+	others := DrawOrder(i.random, excludeName(i.listRunningCoordinators(), first))
+	return i.killNodes(append(others[min(len(others), len(i.cluster.ListCoordinatorNames())/2):], first)...)
+}
+
 // stopNode gives node MaxUnavailable to stop cleanly.
 func (i *Injector) stopNode(ctx context.Context, node string) error {
 	ctx, cancel := context.WithTimeout(ctx, MaxUnavailable)

@@ -108,7 +108,7 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 	}
 	keys := make([]string, options.KeyCount)
 	for index := range keys {
-		keys[index] = fmt.Sprintf("row%05d", index)
+		keys[index] = formatRowKey(index)
 	}
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	l := &Load{
@@ -204,6 +204,8 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	}
 	return nil
 }
+
+func formatRowKey(index int) string { return fmt.Sprintf("row%05d", index) }
 
 func hasLossyNetwork(clientIndex int) bool { return clientIndex%2 == 1 }
 

@@ -29,7 +29,7 @@ func openNativeStore(config client.Config, tableName, _ string) (Store, error) {
 func (s nativeStore) GetRows(ctx context.Context, keys []string) (rows []history.Row, err error) {
 	stored := make([]client.Row, 1)
 	if len(keys) == 1 {
-		stored[0], err = s.table.Get(ctx, []byte(keys[0]), nil)
+		stored[0], err = s.getRow(ctx, []byte(keys[0]))
 	} else {
 		encodedKeys := make([][]byte, len(keys))
 		for index, key := range keys {
@@ -51,7 +51,7 @@ func (s nativeStore) MutateRows(ctx context.Context, writes []Write) []Reply {
 	}
 	results := make([]client.BatchResult, 1)
 	if len(writes) == 1 {
-		results[0].Result, results[0].Err = s.table.Mutate(ctx, mutations[0])
+		results[0].Result, results[0].Err = s.mutateRow(ctx, mutations[0])
 	} else {
 		results, _ = s.table.MutateBatch(ctx, mutations) // Each result has its own error.
 	}
@@ -130,8 +130,7 @@ func (s nativeStore) DeleteRange(ctx context.Context, keys history.Range) error 
 }
 
 func (s nativeStore) Scan(ctx context.Context, keys history.Range, visit func(string, history.Row)) error {
-	options := client.ScanOptions{Reverse: keys.Reverse, Limit: keys.Limit, PageRows: keys.PageRows}
-	for stored, err := range s.table.Scan(ctx, encodeRange(keys), options) {
+	for stored, err := range s.scanRows(ctx, keys) {
 		if err != nil {
 			return err
 		}

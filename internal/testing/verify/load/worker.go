@@ -64,6 +64,8 @@ func (w *worker) issueOperation(ctx context.Context) error {
 		return w.readRows(ctx, w.drawReadKey())
 	case permille < 420:
 		return w.readRows(ctx, drawSeveral(w.random, w.drawReadKey)...)
+	case permille < 450:
+		return w.writeThroughTwoClients(ctx)
 	case permille < 820:
 		return w.writeRows(ctx, w.drawWrite())
 	case permille < 880:
