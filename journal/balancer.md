@@ -149,4 +149,4 @@ A server is now hot only if both its smoothed rate and the rate of its latest re
 | The same from 1.13 times, and up to 92% | 0; 0 of 1,000. But a hot range stayed above 103% in 20 of 150 runs of its test. |
 | **From 1.13 times, and up to 93.5%** | None of 700 other seeds, at any of the four loads; the hot range passes 150 |
 
-With 12 servers, 2 of 120 seeds fail, before and after. In one, 7 of 12 servers queue at a mean demand of 105%, which counts as a lack of capacity until noise hides one queue, although the other five are at 56 to 73%. In the other, the moves for the successors follow two late reliefs.
+With 12 servers, 2 of 120 seeds fail, before and after. In one, 7 of 12 servers queue at a mean demand of 105%, which counts as a lack of capacity until noise hides one queue, although the other five are at 56 to 73%. In the other, the moves for the successors follow two late reliefs. [T2002](bug-T2002-failing-seeds-were-accepted.md#the-balancer) has fixed both.

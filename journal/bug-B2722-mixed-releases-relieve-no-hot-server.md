@@ -8,4 +8,4 @@ Status: fixed before its release.
 - **Fix:** The request names the set of an ordinary move. A new owner reads only its first server. So the target of a relief always becomes the preferred owner, as in 0.6.0.
 - **Rejected:** Planning by the owner's release, which would be a second path only for upgrades.
 - **Cost:** A hot region of an absent server does not return to it. The count balancer gives that server others.
-- **Test:** None in the repository, because an in-memory cluster has no servers of 0.6.0. The finder's script with both releases passes.
+- **Test:** `TestReliefBesideADeadHolderNamesThreeLiveReplicas` checks the request, and has a mutant. The finder's script with both releases passes.

@@ -10,7 +10,7 @@ Status: limit. `TestFullRackRefusesWritesUntilItHasSpace` asserts the refusal an
 
 **Why it stays.** A full disk cannot store a copy. So an accepted write would have fewer than three, or all in one rack, whose loss must lose no data. 0.4.0 accepted the latter, and lost it. Using the full rack's reserve only delays the refusal, and takes the space that deletions need.
 
-**Moves wait too,** because they need a flush. Seed 1248 of the cluster's simulation at 2e47de8a, with `REGIONDB_FAULTS=power_loss_of_all,empty_disk,failing_disk,corrupt_file,full_disk`, fails for that reason. A move began before the only disk of the second rack filled, and completed 40 ms after its 30 s without space. The checker exempts only snapshots, restores and backups from that time, and is unchanged.
+**Moves wait too,** because they need a flush. Seed 1248 of the cluster's simulation at 2e47de8a, with `REGIONDB_FAULTS=power_loss_of_all,empty_disk,failing_disk,corrupt_file,full_disk`, fails for that reason. A move began before the only disk of the second rack filled, and completed 40 ms after its 30 s without space. The checker then exempted only snapshots, restores and backups from that time; it [now](bug-T2002-failing-seeds-were-accepted.md) exempts these waits too.
 
 **So do compactions and merges.** Seed 56608 at f547a47c fails in the same way with the default faults. The only disk of the second rack was full from 9.160 s to 39.174 s, and compactions and flushes failed with "only one of several live racks". A merge and a compaction had begun 11 ms and 7 ms before, and completed 92 ms and 205 ms after it had space again. The compaction's 30.22 s are thus 30.01 s without space.
 

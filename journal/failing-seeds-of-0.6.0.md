@@ -1,6 +1,6 @@
 # Failing simulation seeds of 0.6.0
 
-No limit, seed or checker was changed for these. [Those of 0.5.0](failing-seeds-of-0.5.0.md) show other known causes.
+No limit, seed or checker was changed for these before the release; [T2002](bug-T2002-failing-seeds-were-accepted.md) has the later verdicts. [Those of 0.5.0](failing-seeds-of-0.5.0.md) show other known causes.
 
 ## Seeds at 56d0e4c8 and 90fa69bf
 

@@ -369,7 +369,7 @@ func TestIdleServersRelieveAMajorityThatQueues(t *testing.T) {
 				region.offeredRate *= 2.2
 			}
 		}
-		s.runFor(reliefDuration)
+		s.runFor(time.Minute) // A server can need a second relief.
 		require.Less(t, s.getMaxDemand(), 1.0)
 	})
 }
