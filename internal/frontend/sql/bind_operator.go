@@ -167,7 +167,7 @@ func (b *binder) bindQuantifier(operator string, isAll bool, operand, array *exp
 
 func (b *binder) bindSubLink(s *scope, tree *ast.SubLink) *expression {
 	var operand *expression
-	if row, isRow := removeParentheses(tree.Testexpr).(*ast.RowExpr); isRow && tree.SubLinkType == ast.ANY_SUBLINK && (tree.OperName == nil || getSystemName(tree.OperName) == "=") {
+	if row, isRow := removeParentheses(tree.Testexpr).(*ast.RowExpr); isRow && isMembership(tree) {
 		return b.bindRowMembership(s, b.bindExpressions(s, getItems(row.Args)), tree.Subselect)
 	} else if tree.Testexpr != nil {
 		operand = b.bindExpression(s, tree.Testexpr)

@@ -159,7 +159,7 @@ func (b *binder) removeDuplicates(query *relation, order []*expression) {
 
 func (b *binder) bindSelect(outer *scope, tree *ast.SelectStmt) relation {
 	s := &scope{relation: b.bindFrom(outer, getItems(tree.FromClause)), parent: outer}
-	query := relation{plan: newFilter(s.plan, b.bindClause(s, "WHERE", tree.WhereClause))}
+	query := relation{plan: b.bindWhere(s, s.plan, tree.WhereClause)}
 	calls := &selectCalls{inputSlots: s.plan.listSlots(), namedWindows: map[string]*ast.WindowDef{}, usedWindowNames: map[string]bool{}}
 	for _, item := range getItems(tree.WindowClause) {
 		definition := item.(*ast.WindowDef)

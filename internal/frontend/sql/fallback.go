@@ -16,6 +16,10 @@ type planOptions struct {
 	keepsConstantsLocal bool
 	// savesMemory reads more, so that sorts and joins hold only a part of their input.
 	savesMemory bool
+	// joinsSubqueries makes IN with a subquery a join, which savesMemory can divide into batches.
+	joinsSubqueries bool
+	// readsForward finds the latest time of each meter among all of its rows, so that the groups ascend.
+	readsForward bool
 }
 
 // planSummary is what the optimizer has done under its options.
@@ -24,8 +28,8 @@ type planSummary struct {
 	// sentConstants are the lists and texts of the servers' predicates.
 	sentConstants []*expression
 	sendingScans  []*scanNode
-	// hasSavedMemory says that savesMemory has changed the plan.
-	hasSavedMemory bool
+	// effective has the options for memory that have changed the plan.
+	effective planOptions
 }
 
 var errLongConstants = errors.New("the constants exceed the limits of a request")
@@ -81,19 +85,38 @@ func (s *Statement) executeQuery(ctx context.Context, parameters []value.Value, 
 			hasEmitted = true
 			emitRow(row)
 		})
-		options := query.planOptions
-		if errors.Is(err, errLongConstants) {
-			options.keepsConstantsLocal = true
-		} else if err != nil && value.WrapError(value.SystemError, err).Code == value.OutOfMemory {
-			options.savesMemory = len(query.tables) > 0
-		}
-		if options == query.planOptions || hasEmitted {
+		if err == nil || hasEmitted {
 			return tag, err
 		}
-		previous := query
-		query = s.session.bindStatement(ctx, s.tree, s.ParameterTypes, bindOptions{planOptions: options, tables: query.tables}).query
-		if options.savesMemory && !previous.savesMemory && !query.hasSavedMemory {
+		if query = s.planFallback(ctx, query, err); query == nil {
 			return tag, err
 		}
 	}
+}
+
+// planFallback returns nil if no further option can avoid err.
+func (s *Statement) planFallback(ctx context.Context, failed *boundQuery, err error) *boundQuery {
+	options := failed.planOptions
+	planWith := func(option *bool) *boundQuery {
+		*option = true
+		return s.session.bindStatement(ctx, s.tree, s.ParameterTypes, bindOptions{planOptions: options, tables: failed.tables}).query
+	}
+	if errors.Is(err, errLongConstants) && !options.keepsConstantsLocal {
+		return planWith(&options.keepsConstantsLocal)
+	}
+	if value.WrapError(value.SystemError, err).Code != value.OutOfMemory || len(failed.tables) == 0 {
+		return nil
+	}
+	for _, selectOption := range []func(*planOptions) *bool{
+		func(o *planOptions) *bool { return &o.savesMemory },
+		func(o *planOptions) *bool { return &o.joinsSubqueries },
+		func(o *planOptions) *bool { return &o.readsForward },
+	} {
+		if option := selectOption(&options); !*option {
+			if query := planWith(option); *selectOption(&query.effective) {
+				return query
+			}
+		}
+	}
+	return nil
 }

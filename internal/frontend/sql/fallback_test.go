@@ -15,17 +15,39 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/postgrestest"
 )
 
 func TestFallbackPlansEqualPostgres(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 500, func(t *testing.T, seed uint64, tables map[string]*testTable, cases []testCase) {
 		runCluster(t, seed, tables, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
-			session.firstPlanOptions = planOptions{keepsConstantsLocal: seed%2 == 0, savesMemory: true}
+			session.firstPlanOptions = planOptions{keepsConstantsLocal: seed%2 == 0, savesMemory: true, joinsSubqueries: seed%3 == 1}
 			session.options.StatementMemoryBytes = batchMemoryDivisor * (8 << 10)
 			checkCases(t, session, cases)
 		})
 	})
+}
+
+func TestJoinsByKeyEqualPostgres(t *testing.T) {
+	t.Parallel()
+	connection := postgrestest.Start(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		tables, generator, cases := generateTables(seed), newQueryGenerator(seed), make([]testCase, 500)
+		loadPostgres(t, connection, tables)
+		for index := range cases {
+			text := generator.expandSymbol("lookupQuery", 9)
+			cases[index] = testCase{zone: "UTC", text: text, isRandom: true, expected: queryPostgres(t, connection, text)}
+			require.Empty(t, cases[index].expected.errorMessage, text)
+		}
+		runCluster(t, seed, tables, func(t *testing.T, _ *memcluster.Cluster, _ *client.Client, session *Session) {
+			checkCases(t, session, cases)
+			for _, batchBytes := range []int64{600, 8 << 10} {
+				session.firstPlanOptions, session.options.StatementMemoryBytes = planOptions{savesMemory: true, joinsSubqueries: true, readsForward: batchBytes == 600}, batchMemoryDivisor*batchBytes
+				checkCases(t, session, cases)
+			}
+		})
+	}
 }
 
 // compareWithoutPushdown requires that a session with memoryBytes has the results of one that holds every row.
@@ -69,6 +91,18 @@ func TestSortsAndJoinsHoldOneMeterOrBatch(t *testing.T) {
 		"SELECT count(*) FROM (SELECT * FROM readings LEFT JOIN meters USING (meter_id) LIMIT 2) r",
 		"SELECT count(*) FROM readings r WHERE NOT EXISTS (SELECT FROM meters m WHERE m.meter_id = r.meter_id)",
 		"SELECT name, sum(kwh) FROM meters LEFT JOIN feeders USING (feeder_id) JOIN readings USING (meter_id) GROUP BY 1 ORDER BY 1",
+		"SELECT r.*, feeder_id FROM readings r LEFT JOIN meters USING (meter_id) ORDER BY meter_id DESC, time DESC",
+		"SELECT meter_id, feeder_id, max(kwh) FROM readings LEFT JOIN meters USING (meter_id) GROUP BY 1, 2 ORDER BY 1, 2",
+		"SELECT m.meter_id, max(time) FROM readings r RIGHT JOIN meters m USING (meter_id) GROUP BY 1 ORDER BY 1",
+		"SELECT DISTINCT ON (meter_id) meter_id, feeder_id, kwh FROM meters LEFT JOIN readings USING (meter_id) ORDER BY meter_id, time DESC",
+		"SELECT DISTINCT ON (meter_id) meter_id, feeder_id, kwh FROM readings LEFT JOIN meters USING (meter_id) ORDER BY meter_id, time DESC",
+		"SELECT meter_id, peak FROM meters LEFT JOIN (SELECT meter_id, max(kwh) AS peak FROM readings GROUP BY 1) r USING (meter_id) ORDER BY 1",
+		"SELECT sum(kwh) FROM meters LEFT JOIN (SELECT DISTINCT ON (meter_id) * FROM readings ORDER BY meter_id, time DESC) r USING (meter_id)",
+		"SELECT sum(kwh) FROM meters m LEFT JOIN (SELECT *, rank() OVER (PARTITION BY meter_id ORDER BY time DESC) AS n FROM readings) r ON n = 1 AND r.meter_id = m.meter_id",
+		"SELECT sum(kwh) FROM readings r JOIN (SELECT meter_id, max(time) AS t FROM readings GROUP BY 1) l ON time = t AND r.meter_id = l.meter_id",
+		"SELECT * FROM readings WHERE (meter_id, time) IN (SELECT meter_id, max(time) FROM readings GROUP BY 1) ORDER BY 1",
+		"SELECT meter_id, max(time) FROM readings GROUP BY 1 ORDER BY 1",
+		"SELECT count(*) FROM meters WHERE feeder_id > 1 AND meter_id IN (SELECT meter_id FROM readings WHERE kwh >= 0)",
 	} {
 		cases = append(cases, []string{text})
 	}

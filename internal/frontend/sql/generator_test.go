@@ -63,6 +63,30 @@ var queryGrammar = map[string]string{
 		`SELECT m.meter_id, s.* FROM meters m {joinType} (SELECT meter_id, {simpleAggregate} AS x, coalesce(max(pulses), 0) AS y FROM readings r WHERE {filter} GROUP BY 1) s ON s.meter_id = m.meter_id WHERE {meterFilter} | ` +
 		`SELECT count(*), sum(kwh) FROM (SELECT * FROM readings r WHERE {filter} ORDER BY {keyOrder} LIMIT 40) r WHERE {filter}`,
 
+	// query does not use lookupQuery, whose joins the fallback plans read by key and keep in order.
+	"lookupQuery": `SELECT a.*, b.* FROM {lookupJoin} ORDER BY {lookupKey} {direction}, 1, 2, 3, 4, 5, 6 {limit} | SELECT a.*, b.* FROM {lookupJoin} WHERE {lookupFilter} | ` +
+		`SELECT a.*, b.* FROM {lookupJoin} WHERE {lookupFilter} ORDER BY {lookupKey}, a.t {direction}, 1, 2, 3, 4, 5, 6 | SELECT {lookupKey} FROM {lookupJoin} ORDER BY 1 {direction} {limit} | ` +
+		`SELECT {lookupKey}, count(*), max(a.v), count(b.t) FROM {lookupJoin} GROUP BY 1 ORDER BY 1 {direction} | SELECT {lookupKey}, b.v, count(*), min(a.t) FROM {lookupJoin} GROUP BY 1, 2 | ` +
+		`SELECT DISTINCT ON (1) {lookupKey}, a.t, b.t FROM {lookupJoin} ORDER BY 1, 2 {direction}, 3 {direction} | ` +
+		`SELECT a.*, b.*, count(a.v) OVER (PARTITION BY {lookupKey}), rank() OVER (PARTITION BY {lookupKey} ORDER BY a.t {direction}) FROM {lookupJoin} | ` +
+		`SELECT a.*, b.*, count(*) OVER (PARTITION BY {lookupKey}) FROM {lookupJoin} ORDER BY {lookupKey} {direction}, 1, 2, 3, 4, 5, 6 | ` +
+		`SELECT {lookupKey}, count(*), count(c.t), max(b.v) FROM {lookupJoin} {joinType} {lookupSmall} c ON c.k = {lookupKey} GROUP BY 1 ORDER BY 1 | ` +
+		`SELECT a.*, b.*, c.k FROM {lookupJoin} {joinType} {lookupSmall} c ON c.k = {lookupKey} ORDER BY {lookupKey}, 1, 2, 3, 4, 5, 6, 7 | ` +
+		`SELECT * FROM {lookupSource} a WHERE {membership} | SELECT k, count(*) FROM {lookupSource} a WHERE {membership} AND (v > 3 AND {membership}) GROUP BY 1 ORDER BY 1 {direction}`,
+	"membership": `k IN (SELECT k FROM {lookupSource} b) | (k, t) IN (SELECT k, {extreme}(t) FROM {lookupSource} b GROUP BY 1) | (v, k) = ANY (SELECT v, k FROM {lookupSource} b) | v {not} IN (SELECT v FROM {lookupSmall} b) | ` +
+		`k IN (SELECT b.k FROM {lookupSmall} b WHERE b.v > a.v) | k IN (SELECT v / 2.0 FROM {lookupSource} b) | 3 IN (SELECT k FROM {lookupSource} b) | k::float8 IN (SELECT 1 + v * 1e-30 FROM {lookupSource} b)`,
+	"lookupJoin":   `{lookupSource} a {joinType} {lookupSmall} b ON {lookupOn} | {lookupSmall} a {joinType} {lookupSource} b ON {lookupOn} | {lookupSource} a {joinType} {lookupSource} b ON a.t = b.t AND a.k = b.k`,
+	"lookupOn":     `a.k = b.k | a.k = b.k | b.k = a.k AND {lookupFilter} | a.k = b.k AND a.t <= b.t | a.v = b.k | a.v % 2 = b.v % 2 AND a.k = b.k`,
+	"lookupFilter": `true | a.v > 5 | b.v > 5 | a.k <> 3 | b.k IS NULL | b.k > 2`,
+	"lookupKey":    `a.k | b.k`,
+	"lookupSource": `{lookupSmall} | (SELECT meter_id AS k, time AS t, pulses AS v FROM readings r WHERE {lookupRows}) | (SELECT meter_id AS k, time AS t, pulses AS v FROM readings r WHERE {lookupRows}) | ` +
+		`(SELECT meter_id AS k, time AS t, lag(pulses) OVER (PARTITION BY meter_id ORDER BY time {direction}) AS v FROM readings r WHERE {lookupRows}) | ` +
+		`(SELECT meter_id AS k, time AS t, pulses + 1 AS v FROM readings r WHERE {lookupRows} ORDER BY 1 {direction}) | (SELECT meter_id AS k, time AS t, 1 AS v FROM events WHERE kind = 'sag')`,
+	"lookupSmall": `(SELECT meter_id AS k, installed AS t, feeder_id AS v FROM meters m WHERE {meterFilter}) | (SELECT meter_id AS k, installed AS t, feeder_id AS v FROM meters) | ` +
+		`(SELECT meter_id AS k, {extreme}(time) AS t, count(*) AS v FROM readings r WHERE {lookupRows} GROUP BY 1) | (SELECT meter_id AS k, {extreme}(time) AS t, 7 AS v FROM readings GROUP BY 1) | ` +
+		`(SELECT DISTINCT ON (meter_id) meter_id AS k, time AS t, pulses AS v FROM readings r WHERE {lookupRows} ORDER BY meter_id {direction}, time {direction}) | ` +
+		`(SELECT feeder_id AS k, NULL::timestamptz AS t, feeder_id AS v FROM feeders)`,
+	"lookupRows": `r.pulses > 30 | r.pulses = 7 | r.time > '2027-01-01 18:00Z' | r.meter_id {inequality} {meter} AND r.pulses < 0`,
 	"join": `readings r {joinType} meters m ON r.meter_id = m.meter_id | meters m {joinType} readings r ON m.meter_id = r.meter_id AND {joinFilter} | readings r JOIN meters m USING (meter_id) | ` +
 		`readings r JOIN meters m USING (meter_id) | readings r {joinType} meters m ON r.pulses = m.feeder_id | readings r {joinType} meters m ON r.meter_id = m.feeder_id AND {meterFilter} | ` +
 		`meters m LEFT JOIN readings r ON r.meter_id = m.meter_id AND r.time > m.installed`,

@@ -25,7 +25,7 @@ type groupPlanner struct {
 }
 
 func (n *aggregateNode) pushPartialGroups(b *builder) {
-	if n.skipToExtremes() {
+	if n.skipToExtremes(b) {
 		return
 	}
 	p := &groupPlanner{builder: b, termBudget: schema.MaxColumnCount}

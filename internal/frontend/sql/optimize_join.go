@@ -31,16 +31,14 @@ func (n *joinNode) pushConditions(b *builder, conditions []*expression) node {
 			pushed[side], conditions = partitionConditions(conditions, readsOneSide)
 		}
 	}
-	n.extractKeys(slots)
+	if n.extractKeys(slots); b.savesMemory {
+		n.moveLookupKeyFirst()
+	}
 	derived := [2][]*expression{n.deriveConditions(b, 0, pushed[1]), n.deriveConditions(b, 1, pushed[0])}
 	estimateSide := func(side int) float64 { return estimateRowCount(n.inputs[side]) / float64(1+len(pushed[side])) }
 	isSwapped := estimateSide(probeSide) < estimateSide(buildSide)
-	canLookUp := func(side int) bool {
-		scan := findScan(n.inputs[side])
-		return scan != nil && !n.isPreserved[side] && len(n.keys[side]) > 0 && isEqual(n.keys[side][0], scan.getKeyColumn(0))
-	}
-	if b.savesMemory && canLookUp(probeSide) != canLookUp(buildSide) {
-		isSwapped = canLookUp(buildSide)
+	if b.savesMemory && len(n.keys[probeSide]) > 0 && n.rankLookup(probeSide, 0) != n.rankLookup(buildSide, 0) {
+		isSwapped = n.rankLookup(buildSide, 0) > n.rankLookup(probeSide, 0)
 	}
 	if isSwapped {
 		slices.Reverse(n.inputs[:])
@@ -61,12 +59,64 @@ func (n *joinNode) pushConditions(b *builder, conditions []*expression) node {
 		n.inputs[side] = input.pushConditions(b, slices.Concat(pushed[side], derived[side]))
 	}
 	build := findScan(n.inputs[buildSide])
-	n.isBatched = n.hasKeyRanges() && build != nil && len(build.schema.KeyParts) == 1 && build.schema.KeyParts[0].IsOrdered && !build.isReverse &&
+	n.isBatched = n.hasKeyRanges() && findScan(n.inputs[probeSide]) != nil && build != nil && len(build.schema.KeyParts) == 1 && build.schema.KeyParts[0].IsOrdered && !build.isReverse &&
 		isEqual(n.keys[buildSide][0], build.getKeyColumn(0))
 	if n.isLookup = b.savesMemory && !n.isBatched && n.hasKeyRanges(); n.isLookup || b.savesMemory && n.isBatched {
-		b.hasSavedMemory = true
+		b.effective.savesMemory, n.mayKeepOrder = true, true
 	}
 	return newFilter(n, conditions)
+}
+
+// rankLookup is 2 if the key with keyIndex can become key ranges of side, a scan, 1 if of a scan within side, and otherwise 0.
+func (n *joinNode) rankLookup(side, keyIndex int) int {
+	switch scan := findLookupScan(n.inputs[side], n.keys[side][keyIndex]); {
+	case scan == nil || n.isPreserved[side]:
+		return 0
+	case scan != findScan(n.inputs[side]):
+		return 1
+	}
+	return 2
+}
+
+// moveLookupKeyFirst makes the order of the equalities irrelevant.
+func (n *joinNode) moveLookupKeyFirst() {
+	rankKey := func(index int) int { return max(n.rankLookup(probeSide, index), n.rankLookup(buildSide, index)) }
+	for index := 1; index < len(n.keys[probeSide]); index++ {
+		if rankKey(index) > rankKey(0) {
+			for _, keys := range n.keys {
+				keys[0], keys[index] = keys[index], keys[0]
+			}
+		}
+	}
+}
+
+// findLookupScan returns the scan whose first key part is key, if plan passes a condition on key to it.
+func findLookupScan(plan node, key *expression) *scanNode {
+	switch n := plan.(type) {
+	case *scanNode:
+		if isEqual(key, n.getKeyColumn(0)) {
+			return n
+		}
+	case *filterNode:
+		return findLookupScan(n.input, key)
+	case *projectNode:
+		return findLookupScan(n.input, key)
+	case *sortNode:
+		return findLookupScan(n.input, key)
+	case *windowNode:
+		if findExpression(n.order.expressions[:n.partitionKeyCount], key) >= 0 {
+			return findLookupScan(n.input, key)
+		}
+	case *distinctOnNode:
+		if findExpression(n.keys, key) >= 0 {
+			return findLookupScan(n.input, key)
+		}
+	case *aggregateNode:
+		if index := findExpression(n.keyOutputs, key); index >= 0 {
+			return findLookupScan(n.input, n.keys[index])
+		}
+	}
+	return nil
 }
 
 // findScan returns nil unless plan is a scan, or a filter of one.
@@ -80,11 +130,13 @@ func findScan(plan node) *scanNode {
 
 // hasKeyRanges reports whether the build side's first keys become key ranges of the probe side.
 func (n *joinNode) hasKeyRanges() bool {
-	scan := findScan(n.inputs[probeSide])
-	return scan != nil && len(n.keySets) > 0 && isEqual(n.keys[probeSide][0], scan.getKeyColumn(0)) &&
-		slices.ContainsFunc(scan.predicates, func(predicate serverPredicate) bool {
-			return slices.Contains(predicate.condition.arguments, n.keySets[0])
-		})
+	if len(n.keySets) == 0 {
+		return false
+	}
+	scan := findLookupScan(n.inputs[probeSide], n.keys[probeSide][0])
+	return scan != nil && slices.ContainsFunc(scan.predicates, func(predicate serverPredicate) bool {
+		return slices.Contains(predicate.condition.arguments, n.keySets[0])
+	})
 }
 
 // isDecidedByKeyRanges reports whether this is an inner join in which each row of the probe side's exact key ranges has a match.

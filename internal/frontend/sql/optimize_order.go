@@ -67,11 +67,68 @@ func provideOrder(plan node, order sortOrder) bool {
 			n.isOrdered, n.isReverse = true, isReverse
 		}
 		return isKeyOrder
+	case *distinctOnNode: // It may have chosen the direction of its scan.
+		return isAscendingBy(plan, order)
+	case *joinNode:
+		if !n.hasUniqueLookups() {
+			return n.mayKeepOrder && isAscendingBy(plan, order)
+		}
+		isOrdered := provideOrder(n.inputs[buildSide], order)
+		n.keepsBuildOrder = n.keepsBuildOrder || isOrdered
+		return isOrdered
 	case *aggregateNode:
 		ascending := mapSlice(n.runKeyIndexes[:min(n.ascendingKeyCount, len(order.expressions))], func(index int) *expression { return n.keyOutputs[index] })
 		return order.isEqualTo(sortOrder{}.appendAscending(ascending...))
 	}
 	return false
+}
+
+// isAscendingBy reports whether order is one ascending key, by which the rows of plan ascend without a change of direction.
+func isAscendingBy(plan node, order sortOrder) bool {
+	if !slices.Equal(order.directions, []direction{{}}) {
+		return false
+	}
+	_, ascendingCount := findRunKeys(plan, order.expressions)
+	return ascendingCount == 1
+}
+
+// hasUniqueLookups reports whether each build row has at most one match, so that a batch can hold them all.
+func (n *joinNode) hasUniqueLookups() bool {
+	scan := findScan(n.inputs[probeSide])
+	return n.isLookup && n.classScan == nil && scan != nil && len(scan.schema.KeyParts) == 1
+}
+
+// findRunKeys is that function for a join. In a plan that saves memory, it makes the join keep the order that it returns.
+func (n *joinNode) findRunKeys(keys []*expression) (indexes []int, ascendingCount int) {
+	if n.classScan != nil {
+		return nil, 0
+	}
+	if n.hasUniqueLookups() {
+		indexes, ascendingCount = findRunKeys(n.inputs[buildSide], keys)
+		n.keepsBuildOrder = n.keepsBuildOrder || len(indexes) > 0
+		return indexes, ascendingCount
+	}
+	if n.mayKeepOrder {
+		index := findExpression(keys, n.keys[buildSide][0])
+		if index < 0 && !n.isPreserved[buildSide] && n.isLookup {
+			index = findExpression(keys, n.keys[probeSide][0])
+		}
+		isAscending := func(side int) bool {
+			return isAscendingBy(n.inputs[side], sortOrder{}.appendAscending(n.keys[side][0]))
+		}
+		if index >= 0 && isAscending(buildSide) && isAscending(probeSide) {
+			n.isMerged = true
+			return []int{index}, 1
+		}
+	}
+	switch {
+	// The rows of one build row are adjacent. Those without a match end each batch, and would repeat NULL in the scan's keys.
+	case n.isBatched && findExpression(keys, n.keys[buildSide][0]) >= 0:
+		return []int{findExpression(keys, n.keys[buildSide][0])}, 0
+	case n.isLookup || n.isBatched && n.isPreserved[buildSide]:
+		return nil, 0
+	}
+	return findRunKeys(n.inputs[probeSide], keys)
 }
 
 // maxTopRowCount is the highest limit for which the servers rank rows. Beyond it a page would end before it could omit any.
@@ -120,17 +177,12 @@ func findRunKeys(plan node, keys []*expression) (indexes []int, ascendingCount i
 			indexes = append(indexes, index)
 		}
 		ascendingCount = min(len(indexes), n.ascendingKeyCount)
+	case *projectNode:
+		return findRunKeys(n.input, keys)
+	case *distinctOnNode:
+		return findRunKeys(n.input, keys)
 	case *joinNode:
-		if n.classScan != nil || n.isLookup {
-			return nil, 0
-		}
-		// The rows of one build row are adjacent. Those without a match end each batch, and would repeat NULL in the scan's keys.
-		if n.isBatched && findExpression(keys, n.keys[buildSide][0]) >= 0 {
-			return []int{findExpression(keys, n.keys[buildSide][0])}, 0
-		}
-		if !n.isBatched || !n.isPreserved[buildSide] {
-			return findRunKeys(n.inputs[probeSide], keys)
-		}
+		return n.findRunKeys(keys)
 	case *scanNode:
 		fixed, isAscending := n.listFixedColumns(), !n.isReverse
 		for partIndex, part := range n.schema.KeyParts {
@@ -171,7 +223,7 @@ func (n *scanNode) keepFirstOfEach(keys []*expression, order sortOrder) bool {
 
 // skipToExtremes has the servers read one row of each key prefix, if the groups only need
 // the distinct prefixes, or the minimum or maximum of the next key part.
-func (n *aggregateNode) skipToExtremes() bool {
+func (n *aggregateNode) skipToExtremes(b *builder) bool {
 	scan, isScan := n.input.(*scanNode)
 	if !isScan {
 		return false
@@ -189,6 +241,10 @@ func (n *aggregateNode) skipToExtremes() bool {
 	call := n.calls[0]
 	column := scan.findColumn(call.arguments[0])
 	if len(n.calls) > 1 || call.filter != nil || call.function.Name != "min" && call.function.Name != "max" || column < 0 || scan.schema.Columns[column].KeyIndex < 1 {
+		return false
+	}
+	if b.readsForward && call.function.Name == "max" && len(n.keys) > 0 {
+		b.effective.readsForward = true
 		return false
 	}
 	var prefix []*expression

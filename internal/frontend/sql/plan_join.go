@@ -30,8 +30,14 @@ type joinNode struct {
 	// isBatched says that both sides are scans, and that the first key is the build side's row key and a range of the
 	// probe side. The build rows are then joined in batches, each of which reads its own part of the probe side.
 	isBatched bool
-	// isLookup joins any build side in batches, each of which reads the probe side's key ranges. Its rows have no order.
+	// isLookup joins any build side in batches, each of which reads the probe side's key ranges.
 	isLookup bool
+	// mayKeepOrder lets a consumer that would otherwise hold every row set one of the next two.
+	mayKeepOrder bool
+	// keepsBuildOrder holds the one match of each build row until its batch is complete.
+	keepsBuildOrder bool
+	// isMerged says that both sides ascend by the first key. A build row without a match then precedes the next higher probe row.
+	isMerged bool
 	// limit is that of the consumer. The first batch has at most twice its rows, and each further one grows by batchGrowthFactor.
 	limit rowLimit
 }
@@ -84,14 +90,28 @@ func (n *joinNode) emitMatches(x *execution, rows []buildRow, firstIndexes map[s
 		x.slots[keySet.slot] = collectKeys(rows[1:], index)
 		memory.addBytes(value.CountBytes(x.slots[keySet.slot]))
 	}
+	batch := joinBatch{joinNode: n, x: x, rows: rows, nextIndex: 1, emit: emit}
+	if n.keepsBuildOrder {
+		batch.matches = make([][]value.Value, len(rows))
+	}
 	probeRow := func() bool {
+		if n.isMerged && n.isPreserved[buildSide] && !batch.emitLowerRows() {
+			return false
+		}
 		isMatched := false
+		var heldMatch []value.Value
 		key, _ = x.appendKey(key[:0], n.keys[probeSide])
 		for index := firstIndexes[string(key)]; index != 0; index = rows[index].nextIndex {
-			if x.restoreRow(rows[index].values, n.carriedSlots[buildSide]); x.areAllTrue(n.conditions) {
-				if isMatched, rows[index].isMatched = true, true; !emit() {
-					return false
+			if x.restoreRow(rows[index].values, n.carriedSlots[buildSide]); !x.areAllTrue(n.conditions) {
+				continue
+			}
+			if isMatched, rows[index].isMatched = true, true; n.keepsBuildOrder {
+				if heldMatch == nil {
+					heldMatch = memory.addRow(x.saveRow(nil, n.carriedSlots[probeSide]))
 				}
+				batch.matches[index] = heldMatch
+			} else if !emit() {
+				return false
 			}
 		}
 		if isMatched || !n.isPreserved[probeSide] {
@@ -103,15 +123,48 @@ func (n *joinNode) emitMatches(x *execution, rows []buildRow, firstIndexes map[s
 	if (len(firstIndexes) > 0 || n.isPreserved[probeSide]) && !n.inputs[probeSide].emitRows(x, probeRow) {
 		return false
 	}
-	for _, row := range rows[1:] {
-		if n.isPreserved[buildSide] && !row.isMatched {
-			x.restoreRow(nil, n.carriedSlots[probeSide])
-			if x.restoreRow(row.values, n.carriedSlots[buildSide]); !emit() {
+	return batch.emitRemainingRows(len(rows))
+}
+
+// A joinBatch emits the build rows that no probe row has emitted, in their order.
+type joinBatch struct {
+	*joinNode
+	x    *execution
+	rows []buildRow
+	// matches is nil, or has the probe row of each of rows.
+	matches [][]value.Value
+	// nextIndex is that of the first of rows that emitRemainingRows has not passed.
+	nextIndex int
+	emit      func() bool
+}
+
+func (b *joinBatch) emitRemainingRows(endIndex int) bool {
+	for ; b.nextIndex < endIndex; b.nextIndex++ {
+		var match []value.Value
+		if b.matches != nil {
+			match = b.matches[b.nextIndex]
+		}
+		if row := b.rows[b.nextIndex]; match != nil || b.isPreserved[buildSide] && !row.isMatched {
+			b.x.restoreRow(match, b.carriedSlots[probeSide])
+			if b.x.restoreRow(row.values, b.carriedSlots[buildSide]); !b.emit() {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// emitLowerRows is emitRemainingRows up to the first key of the current probe row, whose slots it preserves.
+func (b *joinBatch) emitLowerRows() bool {
+	probeKey, endIndex := b.x.evaluate(b.keys[probeSide][0]), b.nextIndex
+	for endIndex < len(b.rows) && value.Compare(b.rows[endIndex].values[0], probeKey) < 0 {
+		endIndex++
+	}
+	if endIndex == b.nextIndex {
+		return true
+	}
+	defer b.x.restoreRow(b.x.saveRow(nil, b.carriedSlots[probeSide]), b.carriedSlots[probeSide])
+	return b.emitRemainingRows(endIndex)
 }
 
 func collectKeys(rows []buildRow, keyIndex int) value.Value {

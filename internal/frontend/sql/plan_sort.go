@@ -236,7 +236,7 @@ func (n *sortNode) pushConditions(b *builder, conditions []*expression) node {
 	}
 	// Fixing the scan's direction can keep the servers from omitting rows, so the usual plan does not.
 	for count := 1; b.savesMemory && count < len(n.order.expressions) && provideOrder(n.input, sortOrder{n.order.expressions[:count], n.order.directions[:count]}); count++ {
-		n.runKeyIndexes, b.hasSavedMemory = append(n.runKeyIndexes, count-1), true
+		n.runKeyIndexes, b.effective.savesMemory = append(n.runKeyIndexes, count-1), true
 	}
 	return n
 }

@@ -82,6 +82,7 @@ func (n *windowNode) emitRows(x *execution, emit func() bool) bool {
 			if !emitPartition() {
 				return false
 			}
+			x.restoreRow(row, n.carriedSlots) // A join below may still need its row.
 			memory.releaseAll()
 			rows = rows[:0]
 		}
