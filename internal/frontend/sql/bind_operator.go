@@ -64,7 +64,7 @@ func (b *binder) bindOperator(s *scope, tree *ast.A_Expr) *expression {
 			return b.compareRows(s, name, fields, tree.Rexpr)
 		}
 		equalities := mapSlice(tree.Rexpr.(*ast.NodeList).Items, func(other ast.Node) *expression { return b.compareRows(s, "=", fields, other) })
-		return b.negateIf(name == "<>", b.newCondition(orOperation, equalities...))
+		return b.negateIf(name == "<>", b.combineRowEqualities(equalities))
 	}
 	left := b.bindExpression(s, tree.Lexpr)
 	switch tree.Kind {
@@ -95,8 +95,15 @@ func (b *binder) bindOperator(s *scope, tree *ast.A_Expr) *expression {
 		}
 		return b.newOperation(caseOperation, result.resultType, equality, newLiteral(result.resultType, value.Null), result)
 	case ast.AEXPR_BETWEEN, ast.AEXPR_NOT_BETWEEN, ast.AEXPR_BETWEEN_SYM, ast.AEXPR_NOT_BETWEEN_SYM:
-		bounds := b.bindExpressions(s, tree.Rexpr.(*ast.NodeList).Items)
-		isBetween := b.newCondition(andOperation, b.resolveCall(">=", left, bounds[0]), b.resolveCall("<=", left, bounds[1]))
+		// As in PostgreSQL, the first comparison decides the types of its parameters before the second is bound.
+		items := tree.Rexpr.(*ast.NodeList).Items
+		bounds := []*expression{b.bindExpression(s, items[0])}
+		isAbove := b.resolveCall(">=", left, bounds[0])
+		if left.resultType == value.Unknown {
+			left = b.bindExpression(s, tree.Lexpr)
+		}
+		bounds = append(bounds, b.bindExpression(s, items[1]))
+		isBetween := b.newCondition(andOperation, isAbove, b.resolveCall("<=", left, bounds[1]))
 		if tree.Kind == ast.AEXPR_BETWEEN_SYM || tree.Kind == ast.AEXPR_NOT_BETWEEN_SYM {
 			isBetween = b.newCondition(orOperation, isBetween, b.newCondition(andOperation, b.resolveCall(">=", left, bounds[1]), b.resolveCall("<=", left, bounds[0])))
 		}

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
@@ -45,6 +46,42 @@ func (b *binder) newRow(fields []*expression) *expression {
 	return b.newCall(rowFunction, fields...)
 }
 
+// maxComparedRowCount is about the most alternatives that the servers evaluate.
+const maxComparedRowCount = 200
+
+// combineRowEqualities returns the disjunction of equalities, each of which compares the same fields with a row.
+// A long list of constant rows is sorted and searched, because each row that is read would be compared with all of them.
+func (b *binder) combineRowEqualities(equalities []*expression) *expression {
+	if len(equalities) <= maxComparedRowCount {
+		return b.newCondition(orOperation, equalities...)
+	}
+	listOperands := func(equality *expression, side int) []*expression {
+		return mapSlice(splitConjunction(equality), func(comparison *expression) *expression { return comparison.arguments[side] })
+	}
+	fields, rows := listOperands(equalities[0], 0), []*expression(nil)
+	for _, equality := range equalities {
+		row := b.newRow(listOperands(equality, 1))
+		if rows = append(rows, row); !row.isConstant || !slices.EqualFunc(listOperands(equality, 0), fields, isEqual) {
+			return b.newCondition(orOperation, equalities...)
+		}
+	}
+	return b.newRowSearch(b.newCall(rowFunction, rows...), fields)
+}
+
+// newRowSearch returns (fields) IN (the elements of rows).
+func (b *binder) newRowSearch(rows *expression, fields []*expression) *expression {
+	return b.newCall(searchRowsFunction, b.newCall(partitionRowsFunction, rows), b.newRow(fields))
+}
+
+// projectRowSearch returns the IN of one field that search, a result of newRowSearch, implies.
+func (b *builder) projectRowSearch(search *expression, fieldIndex int) *expression {
+	field := search.arguments[1].arguments[fieldIndex]
+	sortFields := &function.Function{Name: fmt.Sprint("sort field ", fieldIndex+1), Result: field.resultType.Array, Call: func(_ *value.Context, a []value.Value) value.Value {
+		return sortDistinct(mapSlice(a[0].GetElements()[0].GetElements(), func(row value.Value) value.Value { return row.GetElements()[fieldIndex] }))
+	}}
+	return b.newCondition(inOperation, field, b.newCall(sortFields, search.arguments[0]))
+}
+
 // bindRowMembership binds (fields) IN (tree).
 func (b *binder) bindRowMembership(s *scope, fields []*expression, tree ast.Node) *expression {
 	captured := &correlation{}
@@ -60,5 +97,5 @@ func (b *binder) bindRowMembership(s *scope, fields []*expression, tree ast.Node
 	output := b.newRow(columns)
 	bound := &subquery{kind: arraySubquery, parameters: captured.parameters, output: output, plan: b.optimizePlan(query.plan, output)}
 	rows := b.buildExpression(expression{operation: subqueryOperation, resultType: output.resultType, subquery: bound, arguments: captured.arguments})
-	return b.newCall(searchRowsFunction, b.newCall(partitionRowsFunction, rows), b.newRow(fields))
+	return b.newRowSearch(rows, fields)
 }

@@ -220,8 +220,13 @@ func (n *lateralNode) explainNode(*explainer) ([]string, []node) {
 func (n *scanNode) explainNode(w *explainer) ([]string, []node) {
 	known := *n
 	known.predicates = nil
-	known.keyFilters = slices.DeleteFunc(slices.Clone(n.keyFilters), func(filter serverPredicate) bool { return !n.suppliesAllSlots(filter.condition) })
 	var lines []string
+	known.keyFilters = slices.DeleteFunc(slices.Clone(n.keyFilters), func(filter serverPredicate) bool {
+		if hasSubquery(filter.condition) {
+			lines = append(lines, "Key ranges, known at run time: "+describeExpression(nil, filter.condition))
+		}
+		return hasSubquery(filter.condition) || !n.suppliesAllSlots(filter.condition)
+	})
 	for _, predicate := range n.predicates {
 		if hasSubquery(predicate.condition) || !n.suppliesAllSlots(predicate.condition) {
 			lines = append(lines, "Key ranges or predicate, known at run time: "+describeExpression(w, predicate.condition))

@@ -154,11 +154,17 @@ func TestDisjunctionsReadOnlyTheirKeys(t *testing.T) {
 		mutation.Set(testFamily, "state", nil)
 		_, err := cluster.Table("readings").Mutate(t.Context(), mutation)
 		require.NoError(t, err)
+		_, err = cluster.Table("meters").Mutate(t.Context(), mutation)
+		require.NoError(t, err)
 		require.NotEmpty(t, runQuery(t.Context(), session, "SELECT * FROM readings").errorCode)
+		joined := "SELECT count(serial) FROM readings LEFT JOIN meters USING (meter_id) WHERE (meter_id, time) IN (" + strings.Join(keys, ", ") + ")"
+		assert.Equal(t, runQuery(t.Context(), reference, joined), runQuery(t.Context(), session, joined))
 		for _, condition := range []string{
 			"(meter_id, time) IN (" + keys[0] + ", " + keys[len(keys)-1] + ")", "(meter_id, time) IN (" + strings.Join(keys, ", ") + ")",
 			"meter_id BETWEEN 2 AND 4 OR meter_id BETWEEN 3 AND 11 OR meter_id > 41", "meter_id = 1 AND length(quality) = 1 OR meter_id = 42 AND kwh > 1",
 			"(meter_id, time) > (42, '2026-10-25')", "meter_id < 100 AND (meter_id < 4 OR meter_id > 30)",
+			"(meter_id, time) IN (VALUES " + strings.ReplaceAll(strings.Join(keys, ", "), "')", "'::timestamptz)") + ")",
+			"(time, meter_id) IN (SELECT max(time), meter_id FROM readings WHERE meter_id IN (3, 42) GROUP BY 2)",
 		} {
 			for _, text := range []string{"SELECT * FROM readings WHERE " + condition + " ORDER BY 1 DESC, 2 DESC", "SELECT count(*) FROM readings WHERE " + condition} {
 				assert.Equal(t, runQuery(t.Context(), reference, text), runQuery(t.Context(), session, text), "%.200s", text)

@@ -221,20 +221,18 @@ func (n *joinNode) deriveConditions(b *builder, side int, otherConditions []*exp
 	for index, key := range n.keys[side] {
 		b.countWork(len(otherConditions))
 		if key.operation == slotOperation {
-			selected, _ := partitionConditions(otherConditions, func(condition *expression) bool { return comparesWithConstants(condition, n.keys[1-side][index]) })
+			var selected []*expression
+			for _, condition := range otherConditions {
+				// A part of a long disjunction costs more than it saves, unless it becomes key ranges.
+				projected := b.projectCondition(condition, n.keys[1-side][index])
+				if projected != nil && (isEqual(projected, condition) || findLookupScan(n.inputs[side], key) != nil) {
+					selected = append(selected, projected)
+				}
+			}
 			derived = append(derived, b.substituteExpressions(selected, n.keys[1-side][index:index+1], []*expression{key})...)
 		}
 	}
 	return derived
-}
-
-// comparesWithConstants reports whether condition only compares operand with constants, so that it cannot fail on any value.
-func comparesWithConstants(condition, operand *expression) bool {
-	if condition.operation == andOperation || condition.operation == orOperation {
-		return !slices.ContainsFunc(condition.arguments, func(argument *expression) bool { return !comparesWithConstants(argument, operand) })
-	}
-	index := findExpression(condition.arguments, operand)
-	return (condition.isComparison() || condition.operation == inOperation) && index >= 0 && condition.arguments[1-index].isConstant
 }
 
 // estimateRowCount only ranks the sides of a join. There are no statistics, so a table counts as

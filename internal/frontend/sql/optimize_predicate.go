@@ -44,32 +44,6 @@ func (b *builder) compilePredicate(n *scanNode, condition *expression, termBudge
 	return &serverPredicate{condition, build, termBudget - compiler.termBudget, sendsConstants}
 }
 
-// compileKeyFilter returns a condition on key parts that condition implies, or nil. It only yields key ranges.
-func (b *builder) compileKeyFilter(n *scanNode, condition *expression) func(*execution) aggregate.Predicate {
-	b.countWork(1)
-	if condition.operation != andOperation && condition.operation != orOperation || condition.isConstant {
-		isKeyPart := func(e *expression) bool {
-			return n.findColumn(e) >= 0 && n.schema.Columns[n.findColumn(e)].KeyIndex >= 0
-		}
-		if !condition.isComparison() && condition.operation != inOperation || !slices.ContainsFunc(condition.arguments, isKeyPart) || hasSubquery(condition) {
-			return nil
-		}
-		return (&predicateCompiler{scan: n, slots: n.columnSlots, termBudget: aggregate.MaxTermCount}).compileCondition(condition, 0)
-	}
-	var children []func(*execution) aggregate.Predicate
-	for _, argument := range condition.arguments {
-		if child := b.compileKeyFilter(n, argument); child != nil {
-			children = append(children, child)
-		} else if condition.operation == orOperation {
-			return nil
-		}
-	}
-	if children == nil {
-		return nil
-	}
-	return combineBuilds(condition.operation, children)
-}
-
 func combineBuilds(combination operation, children []func(*execution) aggregate.Predicate) func(*execution) aggregate.Predicate {
 	operator := map[operation]aggregate.Operator{andOperation: aggregate.OperatorAnd, orOperation: aggregate.OperatorOr, notOperation: aggregate.OperatorNot}[combination]
 	return func(x *execution) aggregate.Predicate {

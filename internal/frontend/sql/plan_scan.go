@@ -18,7 +18,7 @@ type scanNode struct {
 	columnSlots slotSet
 	formulas    []serverFormula
 	predicates  []serverPredicate
-	// keyFilters narrow the key ranges by disjunctions, which predicates or a later node still evaluate.
+	// keyFilters narrow the key ranges by disjunctions and lists of rows, which predicates or a later node still evaluate.
 	keyFilters []serverPredicate
 	// selectedColumns are indexes in columns.
 	selectedColumns      []int
@@ -158,7 +158,7 @@ func (n *scanNode) pushConditions(b *builder, conditions []*expression) node {
 		termBudget -= predicate.termCount
 	}
 	_, kept := partitionConditions(conditions, func(condition *expression) bool {
-		if condition.operation == orOperation && !n.disablesPushdown {
+		if (condition.operation == orOperation || searchesConstantRows(condition)) && !n.disablesPushdown {
 			if build := b.compileKeyFilter(n, condition); build != nil {
 				n.keyFilters = append(n.keyFilters, serverPredicate{condition: condition, build: build})
 			}

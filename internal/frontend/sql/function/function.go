@@ -203,6 +203,7 @@ func FindCommonType(construct string, types []*value.Type) *value.Type {
 	}
 	for _, next := range types {
 		if !IsImplicit(next, common) {
+			value.RefuseIf(next.Category == common.Category && (next == value.Float4 || common == value.Float4), construct+" of real and an exact number")
 			panic(value.Errorf(value.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, next))
 		}
 	}

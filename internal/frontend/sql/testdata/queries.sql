@@ -291,3 +291,8 @@ WITH RECURSIVE a(s, n, m, k) AS (SELECT 'a'::varchar(3), 1.5, rate, 1::numeric(2
 SELECT time '22:00:00+01', time '22:00:00.5 -05:30', time '24:00+0100'
 SELECT time '22:00:00+16'
 SELECT quote_literal(''), quote_literal('it''s'), quote_literal('a\b'), quote_literal(NULL::text), pg_is_other_temp_schema(11)
+SELECT count(*) FROM readings WHERE meter_id BETWEEN $1 AND $1 + 2 AND $2 BETWEEN kwh AND $3 -- parameters: 2|1.5|10
+SELECT count(*) FROM readings WHERE (time, meter_id) IN (SELECT min(time), meter_id::int FROM readings GROUP BY 2 UNION ALL VALUES (NULL::timestamptz, 1), (now(), NULL), (now(), -1))
+SELECT count(*) FROM readings WHERE (meter_id, time) IN (SELECT 1, now() WHERE false) OR (meter_id, pulses) IN (VALUES (2, 7), (3, 8)) OR (meter_id, time) IN (VALUES (4, timestamp '2026-03-28 20:00'))
+SELECT count(*) FROM readings WHERE (meter_id, pulses) IN (SELECT g / 10000, g % 10 FROM generate_series(1, 33000) g)
+SELECT count(*) FROM events WHERE (meter_id, kind) IN (VALUES (2, 'out'), (3, 'sag'), (4, 'a#b'), (42, 'outage'))
