@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"regexp"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -31,10 +33,37 @@ func openText(text *bufio.Reader, encodingName string) (io.Reader, error) {
 			encodingName = name
 		}
 	}
-	if selected, _ := htmlindex.Get(encodingName); selected != nil && selected != unicode.UTF8 {
-		return transform.NewReader(text, &strictDecoder{Transformer: selected.NewDecoder(), encoding: selected, name: encodingName}), nil
+	selected, _ := htmlindex.Get(encodingName)
+	if selected == nil || selected == unicode.UTF8 {
+		return text, nil
 	}
-	return text, nil
+	decoder := &strictDecoder{Transformer: selected.NewDecoder(), encoding: selected, name: encodingName}
+	if table, isSingleByte := selected.(*charmap.Charmap); isSingleByte && isoNamePattern.MatchString(encodingName) {
+		decoder.Transformer = isoDecoder{table: table}
+	}
+	return transform.NewReader(text, decoder), nil
+}
+
+var isoNamePattern = regexp.MustCompile(`(?i)iso|latin|^l\d`)
+
+// An isoDecoder adds the control characters from 0x80 to 0x9f that ISO 8859 has and its table lacks.
+type isoDecoder struct {
+	transform.NopResetter
+	table *charmap.Charmap
+}
+
+func (d isoDecoder) Transform(output, input []byte, _ bool) (outputCount, inputCount int, _ error) {
+	for index, code := range input {
+		character := d.table.DecodeByte(code)
+		if character == utf8.RuneError && code <= 0x9f {
+			character = rune(code)
+		}
+		if outputCount+utf8.RuneLen(character) > len(output) {
+			return outputCount, index, transform.ErrShortDst
+		}
+		outputCount += utf8.EncodeRune(output[outputCount:], character)
+	}
+	return outputCount, len(input), nil
 }
 
 // A strictDecoder fails where its Transformer replaces invalid input by U+FFFD.

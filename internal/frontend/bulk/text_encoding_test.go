@@ -51,3 +51,14 @@ func FuzzUTF16(f *testing.F) {
 		}
 	})
 }
+
+func TestControlCharactersOfISO8859AreDecoded(t *testing.T) {
+	for name, expected := range map[string]string{"latin1": "€\u0081\u008dü", "ISO-8859-1": "€\u0081\u008dü", "iso-8859-15": "\u0080\u0081\u008dü"} {
+		text, err := openText(bufio.NewReader(strings.NewReader(strings.Repeat("\x80\x81\x8d\xfc", 3000))), name)
+		require.NoError(t, err)
+		decoded, err := io.ReadAll(text)
+		require.NoError(t, err)
+		require.Equal(t, strings.Repeat(expected, 3000), string(decoded))
+	}
+	requireOutcome(t, "id,x\n1,\xa5", ImportOptions{Encoding: "latin3"}, "error: line 2 has bytes that are not valid")
+}

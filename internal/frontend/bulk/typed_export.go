@@ -145,7 +145,7 @@ func (e *exporter) exportTypedCSV(output io.Writer) error {
 		names[0] = quoteField(names[0])
 	}
 	newWriter := func() *typedCSVWriter {
-		w := &typedCSVWriter{columns: e.typed.columns, csvEncoder: csvEncoder{output: output, header: csvHeader{names: parseNames(names)}, record: make([]string, len(names))}}
+		w := &typedCSVWriter{schema: e.typed.schema, columns: e.typed.columns, csvEncoder: csvEncoder{output: output, header: csvHeader{names: parseNames(names)}, record: make([]string, len(names))}}
 		if w.writer = csv.NewWriter(&w.text); e.Format == FormatTSV {
 			w.writer.Comma = '\t'
 		}
@@ -161,6 +161,7 @@ func (e *exporter) exportTypedCSV(output io.Writer) error {
 
 type typedCSVWriter struct {
 	csvEncoder
+	schema  *schema.Schema
 	columns []int
 }
 
@@ -176,8 +177,9 @@ func (w *typedCSVWriter) addRecord(key []byte, values []schema.Value) error {
 		default:
 			w.record[position] = EscapeField(value.GetText())
 		}
-		if isSameName(trimHeaderField(w.record[position]), w.header.names[position]) { // Import looks for the names of the key in any position.
-			w.record[position] = quoteField(unescapeField(w.record[position]))
+		// Import looks for the names of the key in any position.
+		if text := values[index].GetText(); w.schema.Columns[index].KeyIndex >= 0 && isSameName(trimHeaderField(text), w.header.names[position]) {
+			w.record[position] = quoteField(text)
 		}
 		recordBytes += len(w.record[position])
 	}

@@ -34,3 +34,15 @@ func TestTypedExportsThatResembleOtherHeadersImportAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestTypedExportKeepsValuesThatEqualTheirNames(t *testing.T) {
+	runBulkImports(t, func(f fixture, table *client.Table, _ ImportOptions) {
+		require.NoError(f, table.SetSchema(f.Context(), client.TableSchema{Key: "{name}", Columns: `name text, "2" bigint in m, "3" numeric in m, estimated text in m`}))
+		for _, text := range []string{"3", "estimated"} {
+			f.setCell(table, "k", "m", text, 1, text)
+		}
+		var output bytes.Buffer
+		require.NoError(f, Export(f.Context(), table, &output, ExportOptions{Format: FormatCSV, Progress: &Progress{}}))
+		require.Equal(f, "name,2,3,estimated\nk,,3,estimated\n", output.String())
+	})
+}
