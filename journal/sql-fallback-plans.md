@@ -31,3 +31,30 @@ A window needs only adjacent partitions, which costs nothing, so it sorts one me
 | 500 complete keys in a row list | over 8 s | 63 to 100 ms |
 
 `TestFallbackPlansEqualPostgres` runs the random queries with the options set from the start.
+
+## Joins that keep their order
+
+The second plan joined in batches, but a sort or grouping above the join then held every meter ([B2840](bug-B2840-joins-by-key-lose-their-order.md)).
+
+| Option | Finding |
+| --- | --- |
+| Sort each batch's result | Not built. A batch of meters has any number of readings. |
+| **Hold the one match of each row, and emit in the batch's order** | For lookups of a table with one key part. It needs no order of the key, so it also serves text ids. |
+| **Merge** | If both sides ascend by the key, a row without a match is emitted before the next higher probe row. It holds nothing more. |
+| Join every `IN`, and read `max(time)` forward, in the second plan | Not built. Queries that this plan answers with one row of each meter would read all of them. They are a third and a fourth plan, each tried only if it differs. |
+
+A join keeps its order only if a consumer uses it. The first guess was that `max(time) … ORDER BY 1` streams as other groups do; the test with 24 KiB showed that it scans backward.
+
+Seconds through psql, with 3.3 readings a meter, 132 MiB for the statement, and the cluster on the client's three cores. One run each; the first eight got 53200 on 3 million meters before. Each result at that size equaled PostgreSQL's.
+
+| Query | 750,000 meters | 3 million |
+| --- | --- | --- |
+| `(meter_id, time) IN (… max(time) …)` | 2.8 | 11.1 |
+| All of `readings LEFT JOIN meters`, in key order | 6.5 | 24.5 |
+| `RIGHT JOIN`, `max(time)` by meter, in order | 2.2 | 9.2 |
+| `LEFT JOIN`, peak by meter and name | 2.9 | 11.7 |
+| `meters LEFT JOIN` the peaks | 2.6 | 8.8 |
+| `meters LEFT JOIN` a `row_number` | 5.2 | 15.2 |
+| `DISTINCT ON` over `meters LEFT JOIN readings` | 4.0 | 9.2 |
+| The same over `readings LEFT JOIN meters` | 4.8 | 10.4 |
+| `max(time)` by meter, in order | 1.5 | 3.5 |
