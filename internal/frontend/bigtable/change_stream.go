@@ -117,6 +117,9 @@ type changeReader struct {
 	ranges []client.ChangePosition
 	// rewoundWatermark is that of cursor at the last rewindEachRegion, or zero.
 	rewoundWatermark int64
+	// resumedWatermark is that of the request's tokens, or zero. callTime is the value of callTimeKey.
+	resumedWatermark int64
+	callTime         time.Time
 	// familyNames include every family in which a row can have cells: those at the start of
 	// the call, and those of each later change of families.
 	familyNames []string
@@ -154,7 +157,10 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		}
 	}
 	r := &changeReader{stream: stream, queue: newSendQueue(stream), cursor: cursor, ranges: cursor.Positions, reservation: s.budget.Work.NewReservation()}
-	r.queue.callMemory = &r.reservation
+	r.queue.callMemory, r.callTime = &r.reservation, callTime
+	if request.GetContinuationTokens() != nil {
+		r.resumedWatermark = cursor.GetWatermark()
+	}
 	defer r.reservation.Release()
 	r.addFamilies(info.Families)
 	// The families must be no older than the cursor, which may still be in the future.
@@ -218,7 +224,7 @@ func (r *changeReader) followChanges(ctx context.Context, table *client.Table, s
 			}
 			err = r.sendBatch(ctx, batch)
 		}
-		if err == nil && (time.Since(heartbeatTime) >= heartbeatInterval || endTime != 0 && r.cursor.GetWatermark() >= endTime) {
+		if err == nil && (time.Since(heartbeatTime) >= heartbeatInterval && !r.awaitsProgress() || endTime != 0 && r.cursor.GetWatermark() >= endTime) {
 			heartbeatTime, err = time.Now(), r.sendHeartbeat()
 		}
 		if err != nil {
@@ -229,6 +235,12 @@ func (r *changeReader) followChanges(ctx context.Context, table *client.Table, s
 		}
 	}
 	return r.closeStream(&bigtablepb.ReadChangeStreamResponse_CloseStream{Status: status.New(codes.OK, "").Proto()})
+}
+
+// awaitsProgress reports whether a heartbeat must wait for the watermark to advance. A caller may resume at each first
+// heartbeat, and a new feed needs several rounds to pass a change of families.
+func (r *changeReader) awaitsProgress() bool {
+	return r.cursor.GetWatermark() <= r.resumedWatermark && time.Since(r.callTime) < defaultHeartbeatInterval
 }
 
 // parseChangeBounds returns an endTime of zero if the request has none.

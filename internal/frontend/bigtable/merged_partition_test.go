@@ -11,6 +11,7 @@ import (
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -130,4 +131,40 @@ func TestStreamPassesAChangeOfFamiliesBeforeManyMerges(t *testing.T) {
 		require.NoError(t, getError(receiveAll(f.data.ReadChangeStream(ctx, request))))
 		require.Equal(t, sortByRow(expected), sortByRow(listTexts(f.readChanges(request))))
 	})
+}
+
+// The consumer ends each call at its first heartbeat, and resumes at that token. A feed needs several rounds to pass a report.
+func TestPollingConsumerPassesChangesOfFamilies(t *testing.T) {
+	for _, isMerged := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			request := f.enableChangeStream()
+			var expected, texts []string
+			for index := range 3 {
+				expected = append(expected, f.putValue("k1", fmt.Sprint(index)), f.putValue("k9", fmt.Sprint(index)))
+				require.NoError(t, f.modifyFamilies(t.Context(), fmt.Sprintf(`modifications { id: "added%d" create {} }`, index)))
+			}
+			if isMerged {
+				require.NoError(t, f.native.MergeRegion(t.Context(), []byte("k1")))
+			}
+			expected = append(expected, f.putValue("k1", "last"))
+			f.Fabric.SetDelay(time.Millisecond, time.Millisecond)
+			for callCount := 0; len(texts) < len(expected); callCount++ {
+				require.Less(t, callCount, 20, "isMerged=%t: the tokens do not advance", isMerged)
+				request.HeartbeatDuration = durationpb.New(time.Microsecond)
+				ctx, cancel := context.WithCancel(t.Context())
+				stream, err := f.data.ReadChangeStream(ctx, request)
+				require.NoError(t, err)
+				var responses []*bigtablepb.ReadChangeStreamResponse
+				var response *bigtablepb.ReadChangeStreamResponse
+				for response.GetHeartbeat() == nil {
+					response, err = stream.Recv()
+					require.NoError(t, err)
+					responses = append(responses, response)
+				}
+				cancel()
+				request, texts = newResumeRequest(nil, response.GetHeartbeat().ContinuationToken.Token), append(texts, listTexts(mergeChanges(t, responses))...)
+			}
+			require.Equal(t, sortByRow(expected), sortByRow(texts))
+		})
+	}
 }
