@@ -41,8 +41,9 @@ func (c *Coordinator) registerHandlers(server *rpc.Server) {
 	}
 }
 
+// getLeader fails until the mirror has every snapshot part. Until then, a leader only recovers servers.
 func (c *Coordinator) getLeader() (*leader, error) {
-	if leader := c.leader.Load(); leader != nil && leader.tasks.ctx.Err() == nil {
+	if leader := c.leader.Load(); leader != nil && leader.tasks.ctx.Err() == nil && c.tracker.mirror.HasAllParts() {
 		return leader, nil
 	}
 	return nil, c.newNotLeaderError()
@@ -75,6 +76,9 @@ func (c *Coordinator) handleGetCatalogVersion(ctx context.Context, _ *pb.Empty) 
 }
 
 func (c *Coordinator) handleListFileReferences(ctx context.Context, request *pb.ListFileReferencesRequest) (*pb.ListFileReferencesResponse, error) {
+	if err := c.tracker.mirror.WaitForParts(ctx); err != nil {
+		return nil, err
+	}
 	if err := c.tracker.mirror.Sync(ctx); err != nil {
 		return nil, err
 	}

@@ -81,6 +81,10 @@ func (l *leader) runTerm() {
 		membershipChanged := l.tracker.membershipChanged.WatchNext()
 		now := l.timeKeeper.ReadClock()
 		l.tracker.viewCluster(func(c clusterView) {
+			l.startIncarnationTasks(c)
+			if !c.HasAllParts {
+				return
+			}
 			l.startDueTasks(c)
 			l.startRestoreBaseTasks(c, now)
 			l.startSnapshotTasks(c, now.ClusterMicroseconds, now.IsExpiryFrozen)
@@ -90,8 +94,8 @@ func (l *leader) runTerm() {
 	l.tasks.goroutines.Wait()
 }
 
-// startDueTasks starts the tasks that the stored state calls for.
-func (l *leader) startDueTasks(c clusterView) {
+// startIncarnationTasks starts the tasks of failovers, none of which reads a snapshot part.
+func (l *leader) startIncarnationTasks(c clusterView) {
 	for id, incarnation := range c.Incarnations {
 		switch {
 		case incarnation.State == pb.Incarnation_STATE_LIVE:
@@ -108,6 +112,10 @@ func (l *leader) startDueTasks(c clusterView) {
 			l.tasks.startTask("maintain log", id, l.deadLogs.maintainLog)
 		}
 	}
+}
+
+// startDueTasks starts the other tasks that the stored state calls for.
+func (l *leader) startDueTasks(c clusterView) {
 	for id, activation := range c.Activations {
 		if !c.IsActivationNeeded(id) {
 			l.tasks.startTask("delete activation", id, func(ctx context.Context, id uint64) error {

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -12,39 +14,42 @@ import (
 // handleListRepairParts answers from a state that is not older than the caller's. The caller
 // asks at each change of membership, and would otherwise miss the parts that one gives it.
 func (c *Coordinator) handleListRepairParts(ctx context.Context, request *pb.ListRepairPartsRequest) (*pb.ListRepairPartsResponse, error) {
-	if err := c.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Revision >= request.MinCatalogVersion }); err != nil {
+	if err := c.tracker.waitUntil(ctx, func(c clusterView) bool { return c.HasAllParts && c.Revision >= request.MinCatalogVersion }); err != nil {
 		return nil, err
 	}
 	response := &pb.ListRepairPartsResponse{Revisions: map[uint64]int64{}, PlacementIds: map[uint64]uint64{}}
-	c.tracker.viewCluster(func(c clusterView) {
-		if len(c.Parts) == 0 {
-			return
-		}
-		var eligibleIDs []uint64
-		for _, server := range c.catalog.ListServers() {
-			if server.Live && server.State != pb.Server_STATE_REMOVING {
-				eligibleIDs = append(eligibleIDs, server.Id)
-			}
-		}
-		for partID, part := range c.Parts {
-			choices := listRepairChoices(part, eligibleIDs)
-			if len(part.Manifest.Files) == 0 || !slices.Contains(choices, request.ServerId) {
-				continue
-			}
-			if serverID, placementID := c.selectRepairServer(part, choices); serverID == request.ServerId {
-				response.Revisions[partID], response.PlacementIds[partID] = part.Revision, placementID
-			}
-		}
+	// The pass over a million parts takes a second, for which the mirror's lock would delay a failover.
+	var parts []metastore.SnapshotPart
+	var snapshots map[uint64]metastore.Snapshot
+	routes := queryCluster(c.tracker, func(c clusterView) *catalog.Snapshot {
+		parts, snapshots = slices.AppendSeq(make([]metastore.SnapshotPart, 0, len(c.Parts)), maps.Values(c.Parts)), maps.Clone(c.Snapshots)
+		return c.catalog
 	})
+	var eligibleIDs []uint64
+	for _, server := range routes.ListServers() {
+		if server.Live && server.State != pb.Server_STATE_REMOVING {
+			eligibleIDs = append(eligibleIDs, server.Id)
+		}
+	}
+	for _, part := range parts {
+		choices := listRepairChoices(part, eligibleIDs)
+		if len(part.Manifest.Files) == 0 || !slices.Contains(choices, request.ServerId) {
+			continue
+		}
+		route := routes.FindRoute(snapshots[part.SnapshotId].GetTable().GetId(), part.StartKey)
+		if serverID, placementID := selectRepairServer(part, route, choices); serverID == request.ServerId {
+			response.Revisions[part.GetID()], response.PlacementIds[part.GetID()] = part.Revision, placementID
+		}
+	}
 	return response, nil
 }
 
 // selectRepairServer returns the one of choices that repairs part, and the id that seeds its placement. They are the owner and the
-// id of the part's region, or else depend on its oldest file. So all that share a file choose the same substitute for a lost copy.
-func (c clusterView) selectRepairServer(part metastore.SnapshotPart, choices []uint64) (serverID, placementID uint64) {
+// id of route, that of the part's first key, or else depend on its oldest file. So all that share a file choose the same substitute for a lost copy.
+func selectRepairServer(part metastore.SnapshotPart, route *pb.Route, choices []uint64) (serverID, placementID uint64) {
 	oldest := part.Manifest.Files[0].File
 	placementID = placement.HashID(oldest.Incarnation) + oldest.Number
-	if route := c.catalog.FindRoute(c.Snapshots[part.SnapshotId].GetTable().GetId(), part.StartKey); route != nil {
+	if route != nil {
 		if placementID = route.RegionId; slices.Contains(choices, route.ServerId) {
 			return route.ServerId, placementID
 		}

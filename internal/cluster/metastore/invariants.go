@@ -65,6 +65,6 @@ func (s *State) assertCoverage() {
 		invariants.Assert(table.State != pb.Table_STATE_READY || row.IsPartition(tableRanges[id]), "regions of table %d cover %q", id, tableRanges[id])
 	}
 	for id, snapshot := range s.Snapshots {
-		invariants.Assert(snapshot.State != pb.Snapshot_STATE_READY || row.IsPartition(snapshotRanges[id]), "parts of snapshot %d cover %q", id, snapshotRanges[id])
+		invariants.Assert(snapshot.State != pb.Snapshot_STATE_READY || !s.HasAllParts || row.IsPartition(snapshotRanges[id]), "parts of snapshot %d cover %q", id, snapshotRanges[id])
 	}
 }

@@ -116,10 +116,15 @@ func GetEntry(ctx context.Context, kv KV, key string) (*Entry, error) {
 // ListEntries reads the entries that have prefix at one revision, in key order,
 // retrying until ctx ends.
 func ListEntries(ctx context.Context, kv KV, prefix string) (entries []*Entry, revision int64, err error) {
+	return listPages(ctx, kv, prefix, func(lastKey string, _ int64) string { return lastKey })
+}
+
+// listPages is ListEntries in which each further page begins after the result of getAfterKey.
+func listPages(ctx context.Context, kv KV, prefix string, getAfterKey func(lastKey string, revision int64) string) (entries []*Entry, revision int64, err error) {
 	for {
 		request := &PageRequest{Prefix: prefix, Revision: revision, Limit: pageEntryCount}
 		if len(entries) > 0 {
-			request.AfterKey = entries[len(entries)-1].Key
+			request.AfterKey = getAfterKey(entries[len(entries)-1].Key, revision)
 		}
 		page, err := retryCall(ctx, func() (*Page, error) { return kv.ListPage(ctx, request) })
 		switch {

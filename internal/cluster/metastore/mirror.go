@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
@@ -25,18 +27,23 @@ type Mirror struct {
 	onChange func(*State, *Changes)
 
 	mutex    sync.RWMutex
-	state    State // written only by Run, which may read it without the mutex
+	state    State // written only under applyLock, whose holder may read it without the mutex
 	advanced syncutil.Broadcast
 
-	clusterID  atomic.Uint64
-	references referencePool // used only by Run
+	clusterID atomic.Uint64
+
+	// applyLock is a semaphore that guards the remaining fields.
+	applyLock  chan struct{}
+	references referencePool
+	// partCursor is the key up to which the parts are mirrored, or empty if all are.
+	partCursor string
 }
 
 // NewMirror returns an empty mirror at revision zero. onChange, unless nil, is
 // called under the write lock whenever the revision advances, even if no
-// mirrored record changed. It must not block or call the mirror.
+// mirrored record changed, and for each late page of parts. It must not block or call the mirror.
 func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Changes)) *Mirror {
-	m := &Mirror{kv: kv, logger: logger, onChange: onChange, state: *newState()}
+	m := &Mirror{kv: kv, logger: logger, onChange: onChange, state: *newState(), applyLock: make(chan struct{}, 1)}
 	m.state.Settings = &pb.Settings{}
 	return m
 }
@@ -44,29 +51,53 @@ func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Chang
 // Run follows the store until ctx ends. It returns an error only for a record
 // that it cannot decode.
 func (m *Mirror) Run(ctx context.Context) error {
-	for needsListing := true; ; {
-		if needsListing {
-			entries, revision, err := ListEntries(ctx, m.kv, "")
-			if ctx.Err() != nil {
-				return nil
-			}
-			if err == nil {
-				err = m.applyEvents(m.state.deriveEvents(entries), revision)
-			}
-			if err != nil {
-				return err
-			}
-		}
+	entries, revision, partCursor, err := listFirstEntries(ctx, m.kv)
+	if ctx.Err() != nil {
+		return nil
+	}
+	if m.partCursor = partCursor; err == nil {
+		err = m.applyEvents(m.state.deriveEvents(entries), revision)
+	}
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.loadParts(ctx) })
+	group.Go(func() error { return m.followChanges(ctx, revision) })
+	return group.Wait()
+}
+
+// followChanges applies the changes after revision.
+func (m *Mirror) followChanges(ctx context.Context, revision int64) error {
+	apply := func(getEvents func() []Event, nextRevision int64) error {
+		m.applyLock <- struct{}{}
+		defer func() { <-m.applyLock }()
+		revision = nextRevision
+		return m.applyEvents(m.omitUnloadedParts(getEvents()), revision)
+	}
+	for {
 		var decodeErr error
-		err := m.kv.Watch(ctx, m.state.Revision, func(events []Event) error {
-			decodeErr = m.applyEvents(events, events[len(events)-1].Entry.Revision)
+		err := m.kv.Watch(ctx, revision, func(events []Event) error {
+			decodeErr = apply(func() []Event { return events }, events[len(events)-1].Entry.Revision)
 			return decodeErr
 		})
 		if decodeErr != nil || !clock.Sleep(ctx, watchRetryDelay) {
 			return decodeErr
 		}
-		m.logger.Debug("metastore watch ended", "revision", m.state.Revision, "error", err)
-		needsListing = errors.Is(err, ErrCompacted)
+		m.logger.Debug("metastore watch ended", "revision", revision, "error", err)
+		if !errors.Is(err, ErrCompacted) {
+			continue
+		}
+		entries, listedRevision, err := ListEntries(ctx, m.kv, "")
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err == nil {
+			err = apply(func() []Event { return m.state.deriveEvents(entries) }, listedRevision)
+		}
+		if err != nil {
+			return err
+		}
 	}
 }
 
@@ -87,7 +118,7 @@ func (m *Mirror) applyEvents(events []Event, revision int64) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state.PartMemoryBytes = m.references.memoryBytes
+	m.state.PartMemoryBytes, m.state.HasAllParts = m.references.memoryBytes, m.partCursor == ""
 	if invariants.Enabled {
 		invariants.Assert(revision >= m.state.Revision, "mirror went from revision %d to %d", m.state.Revision, revision)
 	}

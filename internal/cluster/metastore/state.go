@@ -24,6 +24,8 @@ type State struct {
 	Logs      map[uint64]*Entry
 	Snapshots map[uint64]Snapshot
 	Parts     map[uint64]SnapshotPart
+	// HasAllParts is unset while Parts is incomplete, after the mirror's start. Nothing may then conclude that a file or server is unused.
+	HasAllParts bool
 	// PartMemoryBytes estimates the memory of Parts, which share their file references.
 	PartMemoryBytes int
 }

@@ -77,6 +77,11 @@ func (m member) ListPage(ctx context.Context, request *metastore.PageRequest) (*
 	if err := m.awaitMetastore(ctx); err != nil {
 		return nil, err
 	}
+	if fail := m.cluster.options.FailListPage; fail != nil {
+		if err := fail(request); err != nil {
+			return nil, err
+		}
+	}
 	return m.cluster.Metastore.ListPage(ctx, request)
 }
 

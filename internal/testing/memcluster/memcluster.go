@@ -70,6 +70,8 @@ type Options struct {
 	// AwaitMetastore, if set, precedes each metastore call of a coordinator, and
 	// each batch of its watch. It may block, or fail the call.
 	AwaitMetastore func(ctx context.Context, coordinatorName string) error
+	// FailListPage, if set, may fail a coordinator's listing.
+	FailListPage func(*metastore.PageRequest) error
 	// GetCommitLatency, if set, lets a slow leader hand over, and returns what a coordinator would add to a commit.
 	GetCommitLatency func(coordinatorName string) time.Duration
 	// ConfigureServer, if set, edits a server's configuration before each start.

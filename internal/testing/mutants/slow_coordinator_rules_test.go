@@ -34,6 +34,21 @@ var slowCoordinatorMutants = []mutant{
 		"server", "OneOfThreeServersIsDistant",
 	},
 	{
+		"a list of file references awaits every snapshot part",
+		"coordinator/handlers.go", "c.tracker.mirror.WaitForParts(ctx)", "ctx.Err()",
+		"coordinator", "WithoutAllParts",
+	},
+	{
+		"a failover awaits no snapshot part",
+		"cluster/metastore/mirror_parts.go", "return afterPartsKey", "return lastKey",
+		"coordinator", "WithoutAllParts",
+	},
+	{
+		"a page of parts has the revision of the mirror",
+		"cluster/metastore/mirror_parts.go", "Revision: m.state.Revision, Limit", "Limit",
+		"cluster/metastore", "LoadsPartsWhileTheyChange",
+	},
+	{
 		"a repeated seal has a longer timeout",
 		"replication/wal/copies.go", "timeout = max(timeout, c.LiveInspectTimeout)", "",
 		"coordinator", "RecoveryOutlastsSlowLinks",

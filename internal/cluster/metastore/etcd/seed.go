@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"syscall"
 
@@ -103,26 +104,24 @@ func (d disk) copyEntries(source verifiedLog, database backend.Backend) error {
 	}
 	defer file.file.Close()
 	checkpoint, tx := source.checkpoint, database.BatchTx()
-	scan, err := scanDatabase(file, checkpoint.Revision)
-	if err == nil {
-		err = scan.requireChecksum(checkpoint.Revision, checkpoint.Checksum)
-	}
-	if err != nil {
-		return err
-	}
 	setCompactedRevision(database, checkpoint.Revision)
 	for _, memberID := range checkpoint.AlarmMemberIds {
 		schema.NewAlarmBackend(d.zapLogger, database).MustPutAlarm(&etcdserverpb.AlarmMember{MemberID: memberID, Alarm: etcdserverpb.AlarmType_NOSPACE})
 	}
-	pendingBytes := 0
-	return file.visitEntries(func(bucket string, key, value []byte) error {
+	pendingBytes, copied := 0, keySpace{revision: checkpoint.Revision}
+	err = file.visitEntries(func(bucket string, key, value []byte) error {
 		if bucket != schema.Key.String() {
 			return nil
 		}
 		event, err := decodeChange(key, value)
-		if err != nil || scan.hashByKey[event.Entry.Key] != hashChange(event) {
+		if err != nil {
 			return err
 		}
+		hash := hashChange(event)
+		if hash != source.hashByKey[event.Entry.Key] {
+			return nil
+		}
+		copied.checksum += hash
 		tx.LockOutsideApply()
 		tx.UnsafeSeqPut(schema.Key, key, value)
 		tx.Unlock()
@@ -132,6 +131,10 @@ func (d disk) copyEntries(source verifiedLog, database backend.Backend) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", errDamagedDatabase, source.databasePath, err)
+	}
+	return copied.requireChecksum(checkpoint.Revision, checkpoint.Checksum) // The file may have changed since its verification.
 }
 
 // setCompactedRevision also raises the current revision to revision, when etcd next opens database.

@@ -25,6 +25,8 @@ type verifiedLog struct {
 	databasePath string
 	checkpoint   *pb.MetastoreCheckpoint
 	identity     metastore.Identity
+	// hashByKey is that of the database at checkpoint.
+	hashByKey map[string]uint64
 }
 
 // openDatabase opens a database that etcd has closed.
@@ -89,7 +91,7 @@ func (d disk) verifyLog(log raftLog) (verifiedLog, error) {
 		}
 		return verifiedLog{}, fmt.Errorf("%s: %w", log.directory, err)
 	}
-	return verifiedLog{log, path, checkpoint, scan.identity}, nil
+	return verifiedLog{log, path, checkpoint, scan.identity, scan.hashByKey}, nil
 }
 
 // staleCheckpointError describes a member that stopped between cause and its next checkpoint.
@@ -135,7 +137,7 @@ func (d disk) verifyStructure(log raftLog) (verifiedLog, error) {
 		return verifiedLog{}, fmt.Errorf("%w: %s has consistentIndex=%d, expected %d to %d",
 			errDamagedDatabase, log.directory, scan.appliedIndex, log.snapshotIndex, log.lastIndex)
 	}
-	return verifiedLog{log, path, scan.getCheckpoint(), scan.identity}, nil
+	return verifiedLog{log, path, scan.getCheckpoint(), scan.identity, scan.hashByKey}, nil
 }
 
 // getClusterID returns nil if only an entry that may not be committed stores the id.
