@@ -53,7 +53,7 @@ The two waits overlap, so the first change gains nothing by itself. Six of the l
 
 ## The last healthy holder
 
-On 60 servers at 0e9eb7a0, a server was evicted 4 s after a rack's cut. Of its 198 regions, 58 needed another replica set, and 60 were replayed. Their new owners read the files from evicted servers, took up to 12.9 s to open them, and then up to 5 s for a read. An eviction now waits up to 15 s until every region has its standby or most of its files on a healthy server. Only a test in simulated time shows that. A first version waited without a limit, and in 2 of about 110 runs of that test it still waited after two minutes. There the flush's manifest was stored, but the owner had not learned that after 15 s. The test delayed each such commit by a second; I did not trace it further.
+On 60 servers at 0e9eb7a0, a server was evicted 4 s after a rack's cut. Of its 198 regions, 58 needed another replica set, and 60 were replayed. Their new owners read the files from evicted servers, took up to 12.9 s to open them, and then up to 5 s for a read. An eviction now waits up to 15 s until every region has its standby or most of its files on a healthy server. Only a test in simulated time shows that. A first version waited without a limit, and in 2 of about 110 runs of that test it still waited after two minutes. There the flush's manifest was stored, but the owner had not learned that after 15 s. The test delayed each such commit by a second, which showed [H2800](bug-H2800-quick-reads-starve-slow-commits.md).
 
 In the next run on those servers, about 70 evictions in 240 s often followed each other within a second. Regions were replayed in 38 of those seconds, for up to 7.7 s. So an eviction also waits up to 4 s until each region has a reported standby, unless the server's mean latency is 250 ms or more. In simulated time, two evictions 100 ms apart replayed regions in 5 of 10 runs before, and in none of 80 now. The price is up to 4 s more on the slow server.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 	// not flooded with repeated attempts.
 	minAttemptTimeout = 400 * time.Millisecond
 	maxAttemptTimeout = 16 * minAttemptTimeout
+	// No reply halves it for timeoutHoldDuration after an expiry, within which the caller repeats its attempt.
+	// Quick reads would otherwise keep it below the latency of a slow commit.
+	timeoutHoldDuration = 2 * time.Second
 	// reconnectTimeout is the silence after which a new connection recovers
 	// sooner than the retransmissions of the old one.
 	reconnectTimeout = 4 * minAttemptTimeout
@@ -47,6 +51,9 @@ type Client struct {
 	preferredIndex atomic.Int64
 	// attemptTimeout is the time.Duration of CallPreferred.
 	attemptTimeout atomic.Int64
+	// timeoutMutex guards its changes, and expiryTime, which is when it last expired.
+	timeoutMutex sync.Mutex
+	expiryTime   time.Time
 	// referenceTimeout is zero, or the time.Duration of ListFileReferences.
 	referenceTimeout atomic.Int64
 }
@@ -98,10 +105,13 @@ func CallPreferred[Request, Response any](ctx context.Context, c *Client, called
 func callWithAdaptiveTimeout[Request, Response any](ctx context.Context, c *Client, address string, called Procedure[Request, Response], request Request) (Response, error) {
 	timeout, start := time.Duration(c.attemptTimeout.Load()), time.Now()
 	response, err := callAddress(ctx, c, address, timeout, called, request)
-	if err == nil && time.Since(start) < timeout/4 {
+	c.timeoutMutex.Lock()
+	defer c.timeoutMutex.Unlock()
+	if err == nil && time.Since(start) < timeout/4 && time.Since(c.expiryTime) > timeoutHoldDuration {
 		c.attemptTimeout.Store(int64(max(timeout/2, minAttemptTimeout)))
 	} else if rpc.GetFailure(err) == rpc.FailureTimeout && ctx.Err() == nil {
-		c.attemptTimeout.CompareAndSwap(int64(timeout), int64(min(2*timeout, maxAttemptTimeout)))
+		c.attemptTimeout.Store(max(c.attemptTimeout.Load(), int64(min(2*timeout, maxAttemptTimeout))))
+		c.expiryTime = time.Now()
 	}
 	return response, err
 }

@@ -49,6 +49,11 @@ var slowCoordinatorMutants = []mutant{
 		"cluster/metastore", "LoadsPartsWhileTheyChange",
 	},
 	{
+		"a quick reply keeps the timeout of a repeated commit",
+		"protocol/noderpc/client.go", " && time.Since(c.expiryTime) > timeoutHoldDuration", "",
+		"cluster/metastore", "SlowCommitEnds",
+	},
+	{
 		"a repeated seal has a longer timeout",
 		"replication/wal/copies.go", "timeout = max(timeout, c.LiveInspectTimeout)", "",
 		"coordinator", "RecoveryOutlastsSlowLinks",
