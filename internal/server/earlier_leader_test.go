@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,10 +45,11 @@ func TestServerAcceptsItsDisksForAnEarlierLeaderUnlessThreeLackOnlyTheirDataDisk
 				require.True(t, getRecord().IsProvisional())
 				pool := rpc.NewPool(f.Fabric.GetHost("coordinator-1"))
 				defer pool.Close()
-				_, err := noderpc.GetServerReport.Call(t.Context(), pool.GetClient(getRecord().PeerAddress), &pb.ServerReportRequest{})
+				report, err := noderpc.GetServerReport.Call(t.Context(), pool.GetClient(getRecord().PeerAddress), &pb.ServerReportRequest{})
 				require.NoError(t, err)
 				time.Sleep(time.Second)
 				require.Equal(t, test.isAccepted, !getRecord().IsProvisional())
+				require.Equal(t, !test.isAccepted, strings.Contains(report.Impairment, "its data disk is new"), "impairment: %s", report.Impairment)
 			})
 		})
 	}

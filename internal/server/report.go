@@ -20,8 +20,9 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	if _, err := s.catalog.WaitForVersion(waitCtx, request.MinCatalogVersion); err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "wait for catalog version %d: %w", request.MinCatalogVersion, err)
 	}
+	var diskImpairment string
 	if !request.AcceptsDisks {
-		s.acceptOwnDisks(waitCtx)
+		diskImpairment = s.acceptOwnDisks(waitCtx)
 	}
 	regions := s.current.Load().index.Load().sorted
 	if len(request.Regions) > 0 {
@@ -47,7 +48,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 		Incarnation:                 n.id,
 		IsConnectingClients:         !n.hasConnectedClients.Load(),
 		IsStopping:                  n.isStopping.Load(),
-		Impairment:                  cmp.Or(s.getImpairment(n), s.getLinkImpairment()),
+		Impairment:                  cmp.Or(diskImpairment, s.getImpairment(n), s.getLinkImpairment()),
 		OpenErrors:                  n.listOpenErrors(),
 		UnderReplicatedSegmentCount: uint64(n.log.GetHealth().UnderReplicatedCount),
 		DiskFreeBytes:               uint64(s.files.GetSpace().FreeBytes),

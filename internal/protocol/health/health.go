@@ -199,7 +199,7 @@ func listNodeProblems(status *pb.ClusterStatus) (problems []Problem) {
 	})
 	if len(names) > 0 {
 		problems = append(problems, Problem{
-			"check the metastore and disk of " + JoinNames(names), english.PluralWord(len(names), "it cannot write", "they cannot write"), joinBounded(impairments, "; "),
+			"check the metastore and disk of " + JoinNames(names), english.PluralWord(len(names), "it is impaired", "they are impaired"), joinBounded(impairments, "; "),
 		})
 	}
 	if len(status.Cuts) > 0 {

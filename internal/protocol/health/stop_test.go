@@ -73,6 +73,6 @@ func TestImpairedCoordinatorIsNotHealthy(t *testing.T) {
 	status := newHealthyStatus()
 	status.Coordinators[1].Impairment = "the metastore has reached its quota"
 	assessment := AssessStatus(status)
-	require.Equal(t, "degraded: check the metastore and disk of c1, because it cannot write.", assessment.FormatSummary())
+	require.Equal(t, "degraded: check the metastore and disk of c1, because it is impaired.", assessment.FormatSummary())
 	require.Equal(t, []string{"c1: the metastore has reached its quota."}, assessment.ListDetails())
 }
