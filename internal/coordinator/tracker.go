@@ -63,7 +63,7 @@ func (t *tracker) applyChanges(state *metastore.State, changes *metastore.Change
 // buildDelta returns the part of changes that concerns the catalog, or nil. A
 // table leaves the catalog as soon as it is marked for dropping.
 func buildDelta(state *metastore.State, changes *metastore.Changes, sinceVersion int64) *pb.CatalogDelta {
-	delta := &pb.CatalogDelta{SinceVersion: sinceVersion, Version: state.Revision, HasTables: len(changes.Tables) > 0}
+	delta := &pb.CatalogDelta{SinceVersion: sinceVersion, Version: state.Revision, HasTables: len(changes.Tables) > 0 || changes.MayOmitRemovals}
 	if delta.HasTables {
 		for _, table := range state.Tables {
 			if table.State != pb.Table_STATE_DROPPING {
@@ -82,6 +82,10 @@ func buildDelta(state *metastore.State, changes *metastore.Changes, sinceVersion
 		} else {
 			delta.RemovedServerIds = append(delta.RemovedServerIds, change.ID)
 		}
+	}
+	// A server may have the removed record from another coordinator.
+	if delta.HasAllServers = changes.MayOmitRemovals; delta.HasAllServers {
+		delta.Servers = slices.Collect(maps.Values(state.Servers))
 	}
 	if changes.SettingsChanged {
 		delta.Settings = state.Settings

@@ -113,6 +113,7 @@ func (s *Snapshot) applyTables(delta *pb.CatalogDelta) {
 func (s *Snapshot) applyServers(delta *pb.CatalogDelta) {
 	removedIDs := slices.Clone(delta.RemovedServerIds)
 	if delta.HasAllServers {
+		s.baseVersion = s.version
 		unlisted := maps.Clone(s.servers)
 		for _, server := range delta.Servers {
 			delete(unlisted, server.Id)

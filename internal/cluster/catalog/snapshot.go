@@ -14,7 +14,7 @@ import (
 // and keys that it returns.
 type Snapshot struct {
 	version int64
-	// baseVersion is the version of the last full snapshot that was applied.
+	// baseVersion is the version of the last delta with all servers that was applied.
 	// Removals before it are unknown.
 	baseVersion int64
 

@@ -56,7 +56,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 		return nil
 	}
 	if m.partCursor = partCursor; err == nil {
-		err = m.applyEvents(m.state.deriveEvents(entries), revision)
+		err = m.applyEvents(m.state.deriveEvents(entries), revision, false)
 	}
 	if err != nil {
 		return err
@@ -69,16 +69,16 @@ func (m *Mirror) Run(ctx context.Context) error {
 
 // followChanges applies the changes after revision.
 func (m *Mirror) followChanges(ctx context.Context, revision int64) error {
-	apply := func(getEvents func() []Event, nextRevision int64) error {
+	apply := func(getEvents func() []Event, nextRevision int64, hasGap bool) error {
 		m.applyLock <- struct{}{}
 		defer func() { <-m.applyLock }()
 		revision = nextRevision
-		return m.applyEvents(m.omitUnloadedParts(getEvents()), revision)
+		return m.applyEvents(m.omitUnloadedParts(getEvents()), revision, hasGap)
 	}
 	for {
 		var decodeErr error
 		err := m.kv.Watch(ctx, revision, func(events []Event) error {
-			decodeErr = apply(func() []Event { return events }, events[len(events)-1].Entry.Revision)
+			decodeErr = apply(func() []Event { return events }, events[len(events)-1].Entry.Revision, false)
 			return decodeErr
 		})
 		if decodeErr != nil || !clock.Sleep(ctx, watchRetryDelay) {
@@ -93,7 +93,7 @@ func (m *Mirror) followChanges(ctx context.Context, revision int64) error {
 			return nil
 		}
 		if err == nil {
-			err = apply(func() []Event { return m.state.deriveEvents(entries) }, listedRevision)
+			err = apply(func() []Event { return m.state.deriveEvents(entries) }, listedRevision, true)
 		}
 		if err != nil {
 			return err
@@ -101,7 +101,8 @@ func (m *Mirror) followChanges(ctx context.Context, revision int64) error {
 	}
 }
 
-func (m *Mirror) applyEvents(events []Event, revision int64) error {
+// applyEvents takes hasGap if events only lead to the state at revision, and are not the history.
+func (m *Mirror) applyEvents(events []Event, revision int64, hasGap bool) error {
 	update, err := m.state.decodeEvents(events)
 	if err != nil {
 		return fmt.Errorf("mirror revision %d: %w", revision, err)
@@ -123,6 +124,7 @@ func (m *Mirror) applyEvents(events []Event, revision int64) error {
 		invariants.Assert(revision >= m.state.Revision, "mirror went from revision %d to %d", m.state.Revision, revision)
 	}
 	changes := m.state.applyUpdate(update, revision)
+	changes.MayOmitRemovals = changes.MayOmitRemovals || hasGap
 	if invariants.Enabled {
 		m.state.assertChanges(changes)
 	}

@@ -70,7 +70,7 @@ func (m *Mirror) loadPartPage(ctx context.Context) (isComplete, isListed bool, e
 	if !page.HasMore {
 		m.partCursor = ""
 	}
-	return !page.HasMore, true, m.applyEvents(events, m.state.Revision)
+	return !page.HasMore, true, m.applyEvents(events, m.state.Revision, false)
 }
 
 // WaitForParts returns once State.Parts is complete, which it then stays.

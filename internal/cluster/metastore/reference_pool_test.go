@@ -45,7 +45,7 @@ func TestSnapshotsShareTheirFileReferences(t *testing.T) {
 	var firstBytes int
 	for snapshotID := range uint64(snapshotCount) {
 		for regionIndex := range uint64(regionCount) {
-			require.NoError(t, mirror.applyEvents([]Event{newPartEvent(snapshotID, regionIndex)}, 1))
+			require.NoError(t, mirror.applyEvents([]Event{newPartEvent(snapshotID, regionIndex)}, 1, false))
 		}
 		if snapshotID == 0 {
 			firstBytes = mirror.state.PartMemoryBytes
@@ -64,9 +64,9 @@ func TestSnapshotsShareTheirFileReferences(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, proto.Equal(expected.SnapshotPart, part.SnapshotPart))
 		expected.Manifest.Files[0].File.ReplicaServerIds[0] = id // as a repair does
-		require.NoError(t, mirror.applyEvents([]Event{newPutEvent(expected.SnapshotPart)}, 1))
+		require.NoError(t, mirror.applyEvents([]Event{newPutEvent(expected.SnapshotPart)}, 1, false))
 		require.True(t, proto.Equal(expected.SnapshotPart, mirror.state.Parts[id].SnapshotPart))
-		require.NoError(t, mirror.applyEvents([]Event{{Entry: event.Entry, Deleted: true}}, 1))
+		require.NoError(t, mirror.applyEvents([]Event{{Entry: event.Entry, Deleted: true}}, 1, false))
 	}
 	require.Zero(t, mirror.state.PartMemoryBytes)
 	require.Empty(t, mirror.references.references)

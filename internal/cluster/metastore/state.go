@@ -40,6 +40,8 @@ type Change[Record any] struct {
 // Changes is the difference between two states. Each list is sorted by id.
 type Changes struct {
 	SettingsChanged bool
+	// MayOmitRemovals is set if a table or server may have been created and deleted between the two states.
+	MayOmitRemovals bool
 	Tables          []Change[Table]
 	Servers         []Change[*pb.Server]
 	Incarnations    []Change[*pb.Incarnation]
@@ -141,6 +143,7 @@ func (s *State) applyUpdate(update *State, revision int64) *Changes {
 		Snapshots:       applyRecords(s.Snapshots, update.Snapshots),
 		Parts:           applyRecords(s.Parts, update.Parts),
 	}
+	changes.MayOmitRemovals = len(changes.Tables) < len(update.Tables) || len(changes.Servers) < len(update.Servers)
 	applyRecords(s.Activations, update.Activations)
 	applyRecords(s.Logs, update.Logs)
 	s.Revision, s.Settings = revision, cmp.Or(update.Settings, s.Settings)
