@@ -84,12 +84,16 @@ func decodePart(entry *Entry) (SnapshotPart, error) {
 }
 
 // CreateSnapshot stores snapshot, unless it has done so before. It returns
-// ErrAlreadyExists if another snapshot has that name.
+// ErrAlreadyExists if another snapshot has that name. It does not store a restore base after a later one of its table.
 func (s *Store) CreateSnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
+	nameKey := snapshotNamePrefix + snapshot.Name
+	if snapshot.IsRestoreBase { // Each has a new name, and name keys are never deleted.
+		nameKey = FormatKey(snapshotNamePrefix+"@base-", snapshot.Table.Id)
+	}
 	for {
-		binding, err := s.resolveName(ctx, snapshotNamePrefix+snapshot.Name, snapshotPrefix)
+		binding, err := s.resolveName(ctx, nameKey, snapshotPrefix)
 		key := FormatKey(snapshotPrefix, snapshot.Id)
-		if err != nil || binding.recordEntry.Key == key {
+		if err != nil || binding.recordEntry.Key == key || snapshot.IsRestoreBase && binding.recordEntry.Key > key {
 			return err
 		}
 		txn := &Txn{Puts: []*Entry{NewPut(key, snapshot)}}
@@ -99,7 +103,7 @@ func (s *Store) CreateSnapshot(ctx context.Context, snapshot *pb.Snapshot) error
 			}
 			s.addMarker(txn)
 		}
-		if binding.recordEntry.Revision != 0 {
+		if binding.recordEntry.Revision != 0 && !snapshot.IsRestoreBase {
 			return fmt.Errorf("snapshot %q %w", snapshot.Name, ErrAlreadyExists)
 		}
 		binding.bindName(txn, snapshot.Id)
