@@ -17,8 +17,9 @@ const (
 	maxElectionTimeout = 16 * electionTimeout
 	// An election raises the timeout to commitLatencyFactor times the estimated latency of a commit.
 	commitLatencyFactor = 4
-	// After toleratedElectionCount elections without a stable leader, which allows a split vote, each doubles it.
-	toleratedElectionCount = 2
+	// After toleratedElectionCount elections, which allows a split vote, each doubles it. A leader
+	// that lasts for successFactor times the timeout resets that count.
+	toleratedElectionCount, successFactor = 2, 4
 	// Each stableDuration under one leader lowers it to what the longest estimate of that period requires.
 	stableDuration = 5 * time.Second
 	// leaderTimeoutFactor extends a leader's raised timeout, which delays no election. It only bounds the silence of the quorum.
@@ -31,8 +32,7 @@ type electionBackoff struct {
 
 	term, leaderID uint64
 	// hadLeader is set once the member has known a leader in term.
-	hadLeader bool
-	// electionCount counts those since the last stable period.
+	hadLeader     bool
 	electionCount int
 	// periodStart is that of the current period under one leader, whose estimates require requiredTimeout.
 	periodStart     time.Time
@@ -55,8 +55,10 @@ func (b *electionBackoff) recordStatus(term, leaderID uint64, commitLatency time
 			b.timeout *= 2
 		}
 		b.timeout = min(max(b.timeout, b.requiredTimeout), maxElectionTimeout)
-	} else if now.Sub(b.periodStart) >= stableDuration {
+	} else if elapsed := now.Sub(b.periodStart); elapsed >= stableDuration {
 		b.timeout, b.electionCount, b.periodStart, b.requiredTimeout = min(b.timeout, b.requiredTimeout), 0, now, 0
+	} else if elapsed >= successFactor*b.timeout {
+		b.electionCount = 0
 	}
 }
 

@@ -143,6 +143,7 @@ func TestElectionTimeoutFollowsElectionsAndCommits(t *testing.T) {
 		"an outage of the majority":   {[]status{{1, 0, 0, time.Minute}, {2, 0, 0, short}, {2, 1, fast, short}}, electionTimeout},
 		"a split vote":                {[]status{{2, 0, fast, short}, {3, 2, fast, short}}, electionTimeout},
 		"occasional elections":        {[]status{{2, 2, fast, time.Minute}, {3, 1, fast, time.Minute}, {4, 2, fast, short}}, electionTimeout},
+		"leaders that are restarted":  {[]status{{2, 2, fast, 4 * short}, {3, 1, fast, 4 * short}, {4, 2, fast, 4 * short}, {5, 1, fast, short}}, electionTimeout},
 		"a slow commit with a leader": {[]status{{1, 1, time.Second, time.Minute}}, electionTimeout},
 		"an election on a slow disk":  {[]status{{2, 0, short, short}, {2, 2, short, time.Minute}}, commitLatencyFactor * short},
 		"failed elections":            {failedElections, 4 * electionTimeout},
