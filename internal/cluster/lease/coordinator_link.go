@@ -17,6 +17,8 @@ const (
 	maxReconnectDoublings = 2
 	// unansweredIntervalFactor lengthens the heartbeat interval while a reply is missing.
 	unansweredIntervalFactor = 3
+	// maxRoundTripIncrease applies to each reply, so that the late ones after a cut are not taken for a long link.
+	maxRoundTripIncrease = 20 * time.Millisecond
 )
 
 // coordinatorLink is a lessee's connection to one coordinator. Its heartbeats carry this
@@ -31,6 +33,8 @@ type coordinatorLink struct {
 	callTime, waitStart, answeredTime time.Duration
 	// failureTime is when a heartbeat last failed, or was answered late.
 	failureTime time.Duration
+	// roundTrip follows the quickest recent replies. One is late if it exceeds that by the silence timeout.
+	roundTrip time.Duration
 	// reconnectCount counts the reconnections since the last reply.
 	reconnectCount int
 	// accused and lease are those of the latest heartbeat.
@@ -76,7 +80,7 @@ func (l *coordinatorLink) sendHeartbeat(now, lease time.Duration) {
 	agent := l.lessee.agent
 	// A new accusation follows a prompt reply. Otherwise servers that are cut off together
 	// would accuse all others when the cut ends, before their datagrams arrive again.
-	isConnected := now-l.answeredTime < agent.timeout.duration && now-l.failureTime >= retryDelay
+	isConnected := now-l.answeredTime < l.roundTrip+agent.timeout.duration && now-l.failureTime >= retryDelay
 	l.accused = slices.DeleteFunc(slices.Clone(agent.grantor.accused), func(incarnation uint64) bool {
 		return !isConnected && !slices.Contains(l.accused, incarnation)
 	})
@@ -99,13 +103,13 @@ func (l *coordinatorLink) handleReply(sendTime time.Duration, callCount int64, r
 		err = proto.Unmarshal(reply, grant)
 	}
 	l.isOutstanding = false
-	if err != nil || now-sendTime >= l.lessee.agent.timeout.duration {
+	if err != nil || now-sendTime >= l.roundTrip+l.lessee.agent.timeout.duration {
 		l.failureTime = now
 	}
 	if err != nil {
 		return
 	}
-	l.answeredTime = sendTime
+	l.answeredTime, l.roundTrip = sendTime, min(now-sendTime, l.roundTrip+maxRoundTripIncrease)
 	l.lessee.applyCoordinatorGrant(sendTime, callCount, grant)
 	if !l.lessee.HasEnded() {
 		l.sendDueHeartbeat(now, l.lessee.getCoordinatorLease(now))

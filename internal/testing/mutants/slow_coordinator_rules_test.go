@@ -54,6 +54,11 @@ var slowCoordinatorMutants = []mutant{
 		"cluster/metastore", "SlowCommitEnds",
 	},
 	{
+		"a distant coordinator receives accusations",
+		"cluster/lease/coordinator_link.go", "l.roundTrip+maxRoundTripIncrease", "0",
+		"coordinator", "DistantCoordinatorsLearn",
+	},
+	{
 		"a repeated seal has a longer timeout",
 		"replication/wal/copies.go", "timeout = max(timeout, c.LiveInspectTimeout)", "",
 		"coordinator", "RecoveryOutlastsSlowLinks",
