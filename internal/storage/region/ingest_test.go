@@ -105,3 +105,18 @@ func TestIngestionsStayWithinTheMemoryBudget(t *testing.T) {
 		large.Release()
 	})
 }
+
+// The write follows the flush with which an ingestion of deletions begins its commit.
+func TestIngestedDeletionRemovesAWriteDuringItsCommit(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		ingestion := h.beginIngestion(1, deleteRow())
+		defer ingestion.Release()
+		h.Files.SetFinishHook(func(context.Context) error {
+			h.Files.SetFinishHook(nil)
+			h.putRows(0, 2, "concurrent")
+			return nil
+		})
+		require.NoError(h.t, ingestion.Commit(newRequestID(startTime, 1), nil))
+		require.Equal(h.t, []string{formatKey(1)}, listKeys(h.t, h.region))
+	})
+}

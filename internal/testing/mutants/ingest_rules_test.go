@@ -6,7 +6,7 @@ var ingestionMutants = []mutant{
 	{
 		"ingestion: the memtable is flushed before the file is committed",
 		"storage/region/ingest.go", "r.pauseWrites(i.job.ctx, false)", "r.acquirePauseLock(i.job.ctx)",
-		"server", "LateCommitOfIngestion",
+		"storage/region", "IngestedDeletionRemovesAWriteDuringItsCommit",
 	},
 	{
 		"ingestion: the simulation sees a file behind an older memtable",
