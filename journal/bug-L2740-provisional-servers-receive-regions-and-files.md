@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** The [rule](provisional-disks.md) was applied where the leader assigns regions and where a file is written. An owner's own choice of a successor lacked it. Repair took a member of the replica set for a holder of every file, so it moved each new file from its substitute to the provisional member.
 - **Fix:** An owner's successors and standbys exclude provisional servers. `ensureCopies`, through which every repair and move copies, sends them no file, and repair treats them as absent servers.
 - **Cost:** The files of a replaced disk return only after its acceptance.
-- **Test:** `TestUnmountedServersReceiveNoRegionAndNoFile` and two mutants.
+- **Test:** `TestUnmountedServersReceiveNoRegionAndNoFile`, `TestCleanStopHandsNoRegionToAnUnmountedServer` and two mutants.

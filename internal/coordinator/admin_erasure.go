@@ -67,7 +67,7 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 		return nil
 	})
 	if err == nil && len(absentNames) > 0 {
-		return rpc.Errorf(rpc.CodeConflict, "the data may remain on servers that are down or on other disks (%s): start them on their former disks and repeat this, or destroy those",
+		return rpc.Errorf(rpc.CodeConflict, "the data may remain on servers that are on other disks or down (%s): start them on their former disks and repeat this, or destroy those",
 			strings.Join(absentNames, ", "))
 	}
 	if err == nil { // Every region has flushed its changes meanwhile.

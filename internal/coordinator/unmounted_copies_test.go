@@ -171,7 +171,7 @@ func TestPurgeNamesAnUnmountedServer(t *testing.T) {
 		mount = noMount
 		f.restartOnDisks([]string{"server-1"}, nil)
 		time.Sleep(10 * time.Second)
-		require.ErrorContains(t, f.table.PurgeDeleted(t.Context(), client.Range{}), "on other disks (server-1)")
+		require.ErrorContains(t, f.table.PurgeDeleted(t.Context(), client.Range{}), "on other disks or down (server-1)")
 	})
 }
 
@@ -188,6 +188,21 @@ func TestServersCanStopBesideAnUnmountedOne(t *testing.T) {
 		for name := range f.Servers {
 			require.NoError(t, health.CheckStop(f.getStatus(), name), name)
 		}
+		f.requireRows()
+	})
+}
+
+func TestCleanStopHandsNoRegionToAnUnmountedServer(t *testing.T) {
+	mount := diskMount
+	runMountedCluster(t, 5, false, &mount, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		names := f.listFileHolders(f.listRegions()[0])
+		mount = noMount
+		f.restartOnDisks(names[1:2], nil)
+		time.Sleep(2 * time.Second) // Repair has yet to replace it.
+		require.NoError(t, f.StopServer(names[0]))
+		time.Sleep(2 * time.Second)
+		require.Zero(t, f.countRegionsByServer()[names[1]])
 		f.requireRows()
 	})
 }

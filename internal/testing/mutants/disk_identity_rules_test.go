@@ -21,7 +21,7 @@ var diskIdentityMutants = []mutant{
 	{
 		"a stopping server hands no region to a provisional one",
 		"server/standby_feeds.go", " || server.IsProvisional()", "",
-		"coordinator", "UnmountedServersReceiveNoRegion",
+		"coordinator", "CleanStopHandsNoRegionToAnUnmounted",
 	},
 	{
 		"repair replaces a provisional server",
