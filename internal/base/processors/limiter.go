@@ -83,6 +83,13 @@ func (l *Limiter) TryAcquire() bool {
 	return isAcquired
 }
 
+// CountWaiters returns the number of callers that wait for a slot.
+func (l *Limiter) CountWaiters() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.waiters.GetLength()
+}
+
 // Release frees a slot.
 func (l *Limiter) Release() {
 	l.mutex.Lock()

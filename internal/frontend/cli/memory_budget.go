@@ -13,6 +13,8 @@ import (
 const (
 	minMemoryMiB    = 128
 	baseMemoryBytes = admission.BaseBytes
+	// tlsConnectionBytes is the memory of a client's TLS connection, with its part of the polls.
+	tlsConnectionBytes = 16 << 10
 	// Huge pages make about 25 MiB more of the executable resident.
 	minHugeCodeBudget = 2 << 30
 
@@ -32,9 +34,13 @@ func (b memoryBudget) getHugePageBytes() int64 {
 }
 
 // newServerBudget returns the share of a server's requests.
-func (b memoryBudget) newServerBudget() *admission.Budget {
+func (b memoryBudget) newServerBudget(hasTLS bool) *admission.Budget {
 	process := &admission.Process{MemoryBytes: int64(b)}
-	return process.NewBudget(int64(min(b/4, baseMemoryBytes+b/8)))
+	budget := process.NewBudget(int64(min(b/4, baseMemoryBytes+b/8)))
+	if hasTLS {
+		budget.MaxConnectionCount = min(budget.MaxConnectionCount, int((b-baseMemoryBytes)/tlsConnectionBytes))
+	}
+	return budget
 }
 
 // newGatewayBudget returns the share of a gateway's calls. Its SQL port may borrow half of that.

@@ -20,6 +20,8 @@ const (
 	recordBytes = 4000
 	// sealBytes is the plaintext that is encrypted for one system call.
 	sealBytes = 32 * recordBytes
+	// A waiting handshake takes about 25 KiB, twice as much as an established connection.
+	maxWaitingHandshakeCount = 256
 )
 
 // ciphertextPool holds *[]byte, borrowed while a connection has unwritten records.
@@ -67,7 +69,12 @@ type tlsListener struct {
 	handshakeLimiter *processors.Limiter
 }
 
+// Accept leaves connections in the kernel while maxWaitingHandshakeCount handshakes wait for a processor.
 func (l tlsListener) Accept() (net.Conn, error) {
+	if l.handshakeLimiter.CountWaiters() >= maxWaitingHandshakeCount {
+		l.handshakeLimiter.Acquire(false)
+		l.handshakeLimiter.Release()
+	}
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

@@ -58,6 +58,9 @@ type Cache struct {
 	// pinned is the part of reserved that came from Pin.
 	pinned atomic.Int64
 	shared sharedBlocks
+	// The padding keeps heap off the cache line of reserved.
+	_    [64]byte
+	heap heapWatch
 }
 
 // counterStripe has a processor cache line to itself.
@@ -115,11 +118,13 @@ func (c *Cache) Prefetch(key Key) { prefetch.LoadObject(c.getShard(key).getBucke
 
 // AdmitBlock reports whether a missed block is worth a Put with priority: that is High, or Low
 // and evicts nothing of equal value, or the same block was missed recently. Every Put costs
-// either the first use of as many bytes of memory, or their collection.
+// either the first use of as many bytes of memory, or their collection. So no block is admitted while
+// the runtime exceeds its memory limit.
 func (c *Cache) AdmitBlock(key Key, priority Priority) bool {
 	shard, limit := c.getShard(key), c.getSegmentLimit()
 	limit += max(shard.derivedSegmentCount.Load()-limit/derivedShare, 0)
-	return priority == High || priority == Low && shard.segmentCount.Load() < limit || shard.recordMiss(key.computeHash())
+	isUseful := priority == High || priority == Low && shard.segmentCount.Load() < limit || shard.recordMiss(key.computeHash())
+	return isUseful && !c.heap.exceedsLimit()
 }
 
 // Put returns an immutable copy of block, and caches it unless it is larger than
