@@ -25,6 +25,8 @@ type buffer struct {
 	unreservedBytes int
 	// reservations are those of the frames that end in data.
 	reservations []admission.Reservation
+	// The reply to a large read has buffers of its own, the first and the last of which are marked.
+	startsReply, endsReply bool
 }
 
 // acquireBuffer returns an empty buffer with at least capacityBytes.
@@ -45,6 +47,7 @@ func (b *buffer) returnToPool() {
 	}
 	if cap(b.data) <= 1<<maxBufferShift {
 		b.data, b.next, b.unreservedBytes, b.reservations = b.data[:0], nil, 0, b.reservations[:0]
+		b.startsReply, b.endsReply = false, false
 		bufferPools[bits.Len(uint(cap(b.data)))-1].Put(b)
 	}
 }

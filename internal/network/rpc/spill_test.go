@@ -21,7 +21,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 const spillLimitBytes, spilledPayloadBytes = 1 << 30, 3 << 20
@@ -137,13 +136,34 @@ func TestSeveralSlowRepliesDelayNoOtherRead(t *testing.T) {
 }
 
 func TestSlowRepliesDelayNoOtherReadOnAFullDisk(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithSpilling(t, func(t *testing.T, f *spillFixture) {
 		f.isDiskFull.Store(true)
-		f.startSlowReaders(t)
-		other := f.server.budget.Work.NewReservation()
-		defer other.Release()
-		openbug.RequireCorrect(t, other.TryResize(len(f.payload)), "a read waits for slow readers")
+		readers, other := f.startSlowReaders(t), f.server.budget.Work.NewReservation()
+		var reads sync.WaitGroup
+		var completeCount, refusalCount atomic.Int64
+		for _, reader := range readers {
+			reads.Go(func() {
+				// Each has received a part of its first reply.
+				for len(reader.expected) > headerBytes+len(f.payload) {
+					time.Sleep(slowBacklogDuration / 2)
+					if err := reader.receiveBytes(min(minProgressBytes, len(reader.expected)-headerBytes-len(f.payload))); err != nil {
+						assert.NotErrorIs(t, err, errWrongBytes)
+						return
+					}
+				}
+				completeCount.Add(1)
+				second := make([]byte, headerBytes)
+				if _, err := io.ReadFull(reader.conn, second); assert.NoError(t, err) && Code(decodeHeader(second).kind) == CodeOverloaded {
+					assert.EqualValues(t, 1, decodeHeader(second).callID)
+					refusalCount.Add(1)
+				}
+			})
+		}
+		assert.NoError(t, other.Acquire(t.Context(), len(f.payload), slowBacklogDuration))
+		other.Release()
+		reads.Wait()
+		require.EqualValues(t, 2, completeCount.Load(), "the replies in the reserve")
+		require.Positive(t, refusalCount.Load())
 	})
 }
 

@@ -76,13 +76,19 @@ func (w *frameWriter) enqueueReservedFrame(h header, payload []byte, memory admi
 		memory.Release()
 		return
 	}
+	isLarge := memory.GetSize() > admission.MaxSmallBytes
+	if isLarge {
+		w.linkBufferLocked(acquireBuffer(min(headerBytes+len(payload), chunkBytes)))
+		w.last.startsReply = true
+	}
 	w.appendFrameLocked(h, payload, true)
+	w.last.endsReply = isLarge
 	memory.Resize(len(payload))
 	w.last.reservations = append(w.last.reservations, memory)
 }
 
 func (w *frameWriter) appendFrameLocked(h header, payload []byte, isReserved bool) {
-	if w.last == nil {
+	if w.last == nil || w.last.endsReply {
 		w.linkBufferLocked(acquireBuffer(min(headerBytes+len(payload), chunkBytes)))
 	}
 	var encoded [headerBytes]byte
@@ -132,7 +138,7 @@ func (w *frameWriter) takeFirstLocked() *buffer {
 func (w *frameWriter) enqueueBuffer(frames *buffer) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.last != nil {
+	if w.last != nil && !w.last.endsReply {
 		w.appendBytesLocked(frames.data, false)
 		frames.returnToPool()
 		return
@@ -206,6 +212,7 @@ func (w *frameWriter) flushQueue() {
 type backlog struct {
 	startTime, spillRetryTime time.Time
 	spill, nextSpill          spillQueue
+	writtenBytes              int64
 }
 
 // advanceSpill replaces an exhausted spill by nextSpill, and reports whether spill then has a chunk.
@@ -269,12 +276,16 @@ func (w *frameWriter) spillReplies(batch *buffer, offset int, state *backlog) er
 		last.next, w.first, w.last = w.first, first, cmp.Or(w.last, last)
 		return err
 	}
+	w.releaseBuffers(first)
+	return err
+}
+
+func (w *frameWriter) releaseBuffers(first *buffer) {
 	for first != nil {
 		released := first
 		first = first.next
 		w.releaseBuffer(released)
 	}
-	return err
 }
 
 // moveSlowReplies frees the size classes that the replies in batch and in the queue occupy, as
@@ -315,10 +326,10 @@ func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) erro
 	for {
 		start := time.Now()
 		if w.hasStallTimeout {
-			if !w.moveSlowReplies(batch, start.Sub(state.startTime)) && w.spillSpace != nil && start.After(state.spillRetryTime) {
+			if !w.moveSlowReplies(batch, start.Sub(state.startTime)) && w.spillSpace != nil {
 				offset = len(batch.data) - len(data)
-				if w.spillReplies(batch, offset, state) != nil {
-					state.spillRetryTime = time.Now().Add(stallTimeout)
+				if err := w.spillOrRefuseReplies(batch, offset, state); err != nil {
+					return err
 				}
 				data = batch.data[offset:]
 			}
@@ -326,6 +337,7 @@ func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) erro
 			_ = w.conn.SetWriteDeadline(start.Add(remainingTime)) // Write reports a failure
 		}
 		writtenBytes, err := w.conn.Write(data[:min(len(data), writeBytes)])
+		state.writtenBytes += int64(writtenBytes)
 		remainingTime = extendStallTimeout(remainingTime-time.Since(start), writtenBytes)
 		if err == nil && w.slowWriteCount != nil && writtenBytes == minProgressBytes && time.Since(start) > slowWriteDuration {
 			w.slowWriteCount.Add(1)
