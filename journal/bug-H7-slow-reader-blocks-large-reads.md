@@ -1,10 +1,12 @@
 # H7: One slow reader of a large value blocked all large reads
 
-Status: open. The reported cases are fixed. Slow transfers still delay other requests of their size class if the disk is full, or beyond 512 MiB (1/32 of a smaller disk). Some bound must remain, because a server keeps each reply until it is received.
+Status: fixed
 
 - **Found by:** independent model tester, stress.
 - **Symptom:** While one client received 16 MB at 200 KiB/s, another's scan of a 5 MB row failed after 40 s.
 - **Cause:** A reply kept its reservation in its size class until it was written, and an upload had its own from its first bytes.
-- **Fix:** After 1 s of backlog, a connection's replies move to a reserve of a third of the requests' share, which the block cache gives up. If that is full, they move to an unlinked file with checksums. So does an upload after 1 s, once another request waits for its memory; it is admitted again when it is complete. Beside 12 slow readers the longest scan took 7.8 s, and beside 12 slow writers the longest put 0.7 s. Both timed out at 40 s with only the reserve.
-- **Tests:** `TestSlowReplyLeavesItsSizeClass`, `TestSeveralSlowRepliesDelayNoOtherRead`, `TestSlowUploadDelaysNoOtherRequest`, `TestDamagedSpilledReplyEndsItsConnection`. `TestSlowRepliesDelayNoOtherReadOnAFullDisk` is expected to fail.
+- **Fix:** After 1 s of backlog, a connection's replies move to a reserve of a third of the requests' share, which the block cache gives up. If that is full, they move to an unlinked file with checksums. So does an upload after 1 s, once another request waits for its memory; it is admitted again when it is complete. Beside 12 slow readers the longest scan took 7.8 s, and beside 12 slow writers the longest put 0.7 s. Both timed out at 40 s with only the reserve. If the disk has no room either and another read waits, a slow connection's replies that have not begun are replaced by `Overloaded`. If one has begun, the connection is closed. The client retries both, and the replies in the reserve always finish.
+- **Rejected:** Closing every such connection would also lose its reply in the reserve, so two slow clients with several reads each could end each other for ever.
+- **Limit:** While the temporary files are full, a slow upload still keeps its size class. That takes over 512 MiB of slow transfers at once, or 1/32 of a smaller disk; a full disk refuses writes anyway.
+- **Tests:** `TestSlowReplyLeavesItsSizeClass`, `TestSeveralSlowRepliesDelayNoOtherRead`, `TestSlowUploadDelaysNoOtherRequest`, `TestDamagedSpilledReplyEndsItsConnection`. `TestSlowRepliesDelayNoOtherReadOnAFullDisk` covers the last case; it was not run on real processes.
 - **Cost:** That disk space, and a descriptor for each such transfer. Each slow transfer still holds its size class for its first second or more. A complete upload that finds no memory in 2.5 s is sent again. An I/O error in a spilled frame closes its connection.
