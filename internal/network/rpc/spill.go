@@ -18,6 +18,7 @@ type SpillFile interface {
 // spillSpace is the disk space of one port for the frames of slow connections.
 type spillSpace struct {
 	createFile func() (SpillFile, error)
+	limitBytes int64
 	freeBytes  atomic.Int64
 }
 
@@ -26,7 +27,7 @@ var errSpillSpaceFull = errors.New("the disk space for the frames of slow connec
 // EnableSpilling lets slow connections keep up to limitBytes of frames in files, so that
 // other requests do not wait for their memory. Call it before Serve.
 func (s *Server) EnableSpilling(createFile func() (SpillFile, error), limitBytes int64) {
-	s.spillSpace = &spillSpace{createFile: createFile}
+	s.spillSpace = &spillSpace{createFile: createFile, limitBytes: limitBytes}
 	s.spillSpace.freeBytes.Store(limitBytes)
 }
 

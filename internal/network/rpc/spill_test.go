@@ -275,3 +275,34 @@ func TestDeliveredRepliesLeaveTheSpillSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowUploadIsRefusedWhileOthersHaveTheDiskSpace(t *testing.T) {
+	runWithSpilling(t, func(t *testing.T, f *spillFixture) {
+		f.server.spillSpace.freeBytes.Add(-spillLimitBytes)
+		defer f.server.spillSpace.freeBytes.Add(spillLimitBytes)
+		uploader := dialRaw(t, f.client)
+		requests := appendFrame(appendFrame(nil, header{callID: 1, kind: uint8(methodEcho)}, f.payload), header{callID: 2, kind: uint8(methodEcho)}, nil)
+		var upload sync.WaitGroup
+		defer upload.Wait()
+		upload.Go(func() {
+			for part := range slices.Chunk(requests, minProgressBytes) {
+				_, err := uploader.Write(part)
+				assert.NoError(t, err)
+				time.Sleep(slowBacklogDuration / 4)
+			}
+		})
+		time.Sleep(2 * slowBacklogDuration)
+		_, err := f.client.Call(t.Context(), methodEcho, f.payload)
+		require.NoError(t, err)
+		for callID, expectedCode := range []Code{CodeOverloaded, CodeOK} {
+			encoded := make([]byte, headerBytes)
+			_, err := io.ReadFull(uploader, encoded)
+			require.NoError(t, err)
+			reply := decodeHeader(encoded)
+			require.EqualValues(t, callID+1, reply.callID)
+			require.Equal(t, expectedCode, Code(reply.kind))
+			_, err = io.CopyN(io.Discard, uploader, int64(reply.payloadBytes))
+			require.NoError(t, err)
+		}
+	})
+}

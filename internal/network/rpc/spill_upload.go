@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -21,13 +22,23 @@ type slowUpload struct {
 	missingBytes int
 }
 
-// trySpill takes the incomplete frame in b, which lacks missingBytes, and releases its reservation.
+// trySpill takes the incomplete frame in b, which lacks missingBytes, and releases its reservation. If other slow
+// transfers have the disk space, it refuses the frame instead, whose rest the caller skips as well.
 func (u *slowUpload) trySpill(b *buffer, missingBytes int) bool {
 	memory := &u.conn.memory
 	if memory.GetSize() <= admission.MaxSmallBytes || time.Now().Before(u.spillTime) || !memory.HasWaiters() {
 		return false
 	}
-	if u.spill.reserveBytes(len(b.data)+missingBytes) != nil || u.spill.pushChunks(b.data) != nil {
+	frameBytes := len(b.data) + missingBytes
+	err := u.spill.reserveBytes(frameBytes)
+	if errors.Is(err, errSpillSpaceFull) && int64(frameBytes) <= u.spill.space.limitBytes {
+		u.conn.call.id, b.data = decodeHeader(b.data).callID, b.data[:0]
+		memory.Release()
+		u.conn.call.ReplyError(Errorf(CodeOverloaded, "receive a request of %d bytes: %w", frameBytes-headerBytes, err))
+		u.conn.finishBatch()
+		return true
+	}
+	if err != nil || u.spill.pushChunks(b.data) != nil {
 		u.spill.releaseFile()
 		u.spillTime = time.Now().Add(stallTimeout)
 		return false
