@@ -198,6 +198,9 @@ func (i *Ingestion) SetDeletionCheck(check change.DeletionCheck) { i.job.deletio
 // with id that first deletes the region's rows in deletedRanges. Other writes pause for
 // one small flush and one manifest commit.
 func (i *Ingestion) Commit(id row.RequestID, deletedRanges []row.Range) error {
+	if len(deletedRanges) > 0 && i.region.refusesIngestedRanges() {
+		return fmt.Errorf("%w: %s", ErrIngestionAborted, newTombstoneError("range", i.region.id).Error())
+	}
 	return i.commitFiles(id, deletedRanges, linkedFiles{})
 }
 

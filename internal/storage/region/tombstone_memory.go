@@ -26,21 +26,36 @@ type tombstoneLoad struct {
 	// sizeBytes is that of the range tombstones. It belongs to the scheduler.
 	sizeBytes                                                       int64
 	needsPurge, refusesRanges, refusesStarvedRanges, refusesColumns atomic.Bool
+	// refusalBytes is zero, or the sizeBytes above which refusesRanges would have been set in the last pass.
+	refusalBytes atomic.Int64
 }
 
 // checkDeletion takes a nil mutation for the deletion of a range.
 func (l *tombstoneLoad) checkDeletion(regionID uint64, mutation *row.Mutation, age time.Duration) error {
 	deletesColumn := func(operation row.Operation) bool { return operation.Kind == row.DeleteColumn }
-	var kind string
 	switch {
 	case mutation == nil && l.refusesRanges.Load() && (age <= starvationAge || l.refusesStarvedRanges.Load()):
-		kind = "range"
+		return newTombstoneError("range", regionID)
 	case mutation != nil && l.refusesColumns.Load() &&
 		(slices.ContainsFunc(mutation.Operations, deletesColumn) || slices.ContainsFunc(mutation.ElseOperations, deletesColumn)):
-		kind = "column"
+		return newTombstoneError("column", regionID)
 	default:
 		return nil
 	}
+}
+
+// refusesIngestedRanges reads the current files, because the ingestions between two passes of the scheduler can exceed the limit many times.
+func (r *Region) refusesIngestedRanges() bool {
+	set, _ := r.acquireSources()
+	if set == nil {
+		return false // The commit fails.
+	}
+	defer set.releaseReference()
+	refusalBytes := r.writeLoad.tombstones.refusalBytes.Load()
+	return refusalBytes > 0 && sumRangeTombstoneBytes(set) > refusalBytes
+}
+
+func newTombstoneError(kind string, regionID uint64) error {
 	return fmt.Errorf("the %s deletions of region %d take too much memory, and are waiting for a compaction: %w", kind, regionID, ErrOverloaded)
 }
 
@@ -52,16 +67,20 @@ func sumRowTombstoneBytes(files []*file) (totalBytes int64) {
 	return totalBytes
 }
 
-// measureFiles omits the range tombstones that no purge would drop.
+// sumRangeTombstoneBytes omits those that no purge would drop.
+func sumRangeTombstoneBytes(set *sourceSet) (totalBytes int64) {
+	for index, listed := range set.files {
+		if compaction.HasDeletions(set.manifest.Files[index]) {
+			totalBytes += int64(listed.reader.GetRangeTombstoneBytes())
+		}
+	}
+	return totalBytes
+}
+
 func (l *tombstoneLoad) measureFiles(set *sourceSet, memoryBytes int64) {
 	l.refusesColumns.Store(sumRowTombstoneBytes(set.files) > max(memoryBytes/refusedRowShare, minTombstoneLimit))
 	previousBytes := l.sizeBytes
-	l.sizeBytes = 0
-	for index, listed := range set.files {
-		if compaction.HasDeletions(set.manifest.Files[index]) {
-			l.sizeBytes += int64(listed.reader.GetRangeTombstoneBytes())
-		}
-	}
+	l.sizeBytes = sumRangeTombstoneBytes(set)
 	if l.sizeBytes < previousBytes { // The next pass decides on a further purge.
 		l.needsPurge.Store(false)
 	}
@@ -75,8 +94,10 @@ func (s *scheduler) limitRangeTombstones(regions []*Region) {
 	limitBytes := max(s.engine.config.MemoryBytes/rangeTombstoneShare, minTombstoneLimit)
 	for _, r := range regions {
 		load := &r.writeLoad.tombstones
-		needsPurge := totalBytes > limitBytes && load.sizeBytes > limitBytes/int64(len(regions))
-		load.refusesRanges.Store(needsPurge && totalBytes > refusedTombstoneFactor*limitBytes)
+		partBytes := limitBytes/int64(len(regions)) + 1
+		needsPurge := totalBytes > limitBytes && load.sizeBytes > partBytes
+		load.refusalBytes.Store(max(refusedTombstoneFactor*limitBytes-(totalBytes-load.sizeBytes), partBytes))
+		load.refusesRanges.Store(load.sizeBytes > load.refusalBytes.Load())
 		load.refusesStarvedRanges.Store(needsPurge && totalBytes > starvedTombstoneFactor*limitBytes)
 		if load.needsPurge.Swap(needsPurge) != needsPurge {
 			s.planRegion(r)

@@ -55,21 +55,27 @@ func TestTombstonesOfManySmallFilesAreCompactedDuringAPause(t *testing.T) {
 	}
 }
 
+// startBlockedCompaction keeps other compactions waiting until the result is closed.
+func (h *harness) startBlockedCompaction() chan<- struct{} {
+	resumed := make(chan struct{})
+	h.Files.SetFinishHook(func(ctx context.Context) error {
+		h.Files.SetFinishHook(nil)
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+		}
+		return nil
+	})
+	go func() { assert.NoError(h.t, h.region.Compact(h.t.Context())) }()
+	h.advanceTime(time.Second)
+	return resumed
+}
+
 func TestDeletionsAreRefusedWhileNoCompactionDropsTheirTombstones(t *testing.T) {
 	for name, deleteKeys := range heldDeletions {
 		t.Run(name, func(t *testing.T) {
 			runWithQueueRow(t, func(h *harness) {
-				resumed := make(chan struct{})
-				h.Files.SetFinishHook(func(ctx context.Context) error {
-					h.Files.SetFinishHook(nil)
-					select {
-					case <-resumed:
-					case <-ctx.Done():
-					}
-					return nil
-				})
-				go func() { assert.NoError(h.t, h.region.Compact(h.t.Context())) }()
-				h.advanceTime(time.Second)
+				resumed := h.startBlockedCompaction()
 				index := 0
 				for ; deleteKeys(h, index) == nil; index++ {
 					require.Less(h.t, index, 1300, "the tombstones have a third of the engine's memory")
@@ -110,5 +116,26 @@ func TestCompactionCopiesLargeResultsInParts(t *testing.T) {
 		for index, expected := range results {
 			require.Equal(h.t, expected, appendRow(index))
 		}
+	})
+}
+
+func TestIngestionOfRangesIsAbortedUntilEarlierOnesArePurged(t *testing.T) {
+	runWithQueueRow(t, func(h *harness) {
+		resumed := h.startBlockedCompaction()
+		ingestRanges := func(number uint64, rangeCount int) error {
+			ranges := make([]row.Range, rangeCount)
+			for index := range ranges {
+				ranges[index] = row.Range{Start: fmt.Appendf(nil, "%d%02000da", number, index), End: fmt.Appendf(nil, "%d%02000db", number, index)}
+			}
+			ingestion := h.beginIngestion(1, setCell("q", "v"))
+			defer ingestion.Release()
+			return ingestion.Commit(newRequestID(startTime, number), ranges)
+		}
+		require.NoError(h.t, ingestRanges(1, 600))
+		require.ErrorIs(h.t, ingestRanges(2, 1), region.ErrIngestionAborted)
+		require.NoError(h.t, ingestRanges(3, 0))
+		close(resumed)
+		h.advanceTime(time.Minute)
+		require.NoError(h.t, ingestRanges(4, 600))
 	})
 }
