@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.**
 
-- A ping follows the trailers of each write's reply, in the same system call. Only its acknowledgment before the deadline confirms the reply, or the GOAWAY of a client that is being closed. A reset of the stream or the end of the connection makes the records unconfirmed at once.
+- A ping follows the trailers of each write's reply, in the same system call. Only its acknowledgment before the deadline confirms the reply. So did a GOAWAY, until [L2950](bug-L2950-goaway-confirms-lost-reply.md). A reset of the stream or the end of the connection makes the records unconfirmed at once.
 - A write that equals an unresolved one of another connection first pings that connection. If it does not answer in 2 s, the write counts as its resend.
 - A confirmed `MutateRows` of the C library, unless marked, leaves one record for each message of the reply. From the call's deadline and for 10 minutes, an equal call on that connection, or on any if it broke, is not applied again.
 - A matched write whose owner is unreachable gets `Unknown` instead of `Unavailable`, because its first attempt may have applied.

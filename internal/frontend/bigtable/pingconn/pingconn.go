@@ -192,9 +192,6 @@ func (c *Conn) readFrames(buffer []byte) (int, error) {
 		go c.insertFrame(nil)
 	}
 	c.probeBacklog()
-	if hasGoAway {
-		c.receiveGoAway()
-	}
 	if (hasGoAway || errors.Is(err, io.EOF) && !c.mayHaveProxy.Load()) && !c.isDraining.Load() {
 		c.state.CompareAndSwap(int32(StateOpen), int32(StateClosedByCaller))
 	}

@@ -3,16 +3,11 @@ package pingconn
 import (
 	"context"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 )
-
-// maxGoAwayDelay bounds the age of the unacknowledged pings that a caller's GOAWAY confirms. A
-// caller also sends one when it gives up a silent connection, but only after 10 s or more.
-const maxGoAwayDelay = time.Second
 
 // maxUnansweredPingCount is below the 1,000 at which nghttp2, and so Node, ends a connection. Further due pings become one.
 const maxUnansweredPingCount = 256
@@ -142,18 +137,6 @@ func (w *replyWatcher) receiveAck(payload uint64) (pingTime time.Time) {
 		pingTime = ack.time
 	}
 	return pingTime
-}
-
-// receiveGoAway confirms the written replies of a caller that has closed its client, and so resends nothing.
-func (w *replyWatcher) receiveGoAway() {
-	w.mutex.Lock()
-	awaited := slices.Clone(w.awaited)
-	w.mutex.Unlock()
-	for _, ack := range awaited {
-		if time.Since(awaited[0].time) < maxGoAwayDelay {
-			w.endReply(ack.streamID, true)
-		}
-	}
 }
 
 // endReplies follows the end of the connection.
