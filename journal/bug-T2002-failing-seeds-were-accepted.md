@@ -15,7 +15,7 @@ Status: fixed.
 | Outcome | Accepted only if | Test |
 | --- | --- | --- |
 | A flush, compaction, move, split, merge, drain or `alter` waits | The only server of a second rack has no free byte, and only that time is not counted. A disk with its reserve exempts none of them. | `TestOnlyRegionActionsMayWaitWhileFlushesAreBlocked`. `TestRegionActionWaitsForAFullRackAndDelaysNoRead` shows that each of the seven does wait, and then ends. |
-| A merge is refused for a clock in the future | The injected offsets have set the coordinators' median over 10 s behind its highest earlier course, and no more than the step's size and 30 s have passed. | `TestMergeMayBeRefusedOnlyUntilABackwardStepOfTheMedianHasPassed` |
+| A merge is refused for a clock in the future | The injected offsets have set a majority of the coordinators' clocks over 10 s behind the highest earlier median, within the 15 minutes that cluster time follows. The refusal must end when the lead is down to 10 s, after up to 30 s for following the step. A second reader found the first version wider in both limits. | `TestMergeMayBeRefusedOnlyUntilABackwardStepOfTheMedianHasPassed` |
 
 The manual had named `table alter` only with a change retention. Any change of families waits, because it flushes.
 
@@ -36,7 +36,7 @@ Seed 111230 was not replayed, because its commit is not recorded.
 | --- | --- | --- |
 | 1b17fab5, the old checker | 227001 to 229000 | 228051 |
 | The new checker, only `clock_skew`; only full and nearly full disks | 150; 200 | None |
-| With [the further requests and faults](bug-T2003-checks-that-never-ran.md#the-recorder) | 227001 to 229000 | None |
+| With [the further requests and faults](bug-T2003-checks-that-never-ran.md#the-recorder) | 227001 to 229000, on two commits | None |
 
 ## The balancer
 

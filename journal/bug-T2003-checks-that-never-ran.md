@@ -7,14 +7,14 @@ Status: fixed.
 - **Cause:** All three take long, and nothing required them.
 - **Fix:** The three sections below.
 - **Rejected:** All front-end tests under the detector in CI, which take 78 minutes of a core. A second recorder in the repository: the last one has 5,000 lines, needs root, and repeats most of `verify`.
-- **Cost:** CI needs 28 more minutes of a core, with compilation. That should be about a minute on 32 cores; it was measured with seven jobs.
+- **Cost:** CI needs 24 to 28 more minutes of a core, with compilation. That should be about a minute on 32 cores; it was measured with five and seven jobs.
 - **Test:** `.ci/races`, the tests in the second table, and `TestTwoCallsWithOneRequestIDHaveOneOutcome`.
 
 ## The race detector
 
 All 699 tests of `internal/frontend` passed under it at 1b17fab5, each in a process with one thread. So did a minute of `verify --api bigtable` with a race build, under faults of the gateway and the nodes. It found no race.
 
-CI runs about 500 of them. It leaves out those with minutes of simulated time, and `cli`, `localcluster` and the others that start processes, whose timeouts are in real time.
+CI runs about 470 of them, which passed three of three runs. It leaves out those with minutes of simulated time, and `cli`, `localcluster` and the others that start processes, whose timeouts are in real time.
 
 ## The mutants
 
@@ -44,6 +44,6 @@ The four tests for the bound, the manifest, the id and the token check a functio
 - **Requests:** `StartGet`, `StartMutate`, `StartGetFirst`, `MultiScan`, and one request id through two clients, whose results must be equal.
 - **Faults:** `kill_chain`, `lease_pauses`, `crash_loop`, `flapping`, `isolate_all` and `kill_coordinator_majority`.
 
-They found no violation in 2,120 simulation seeds, in 90 s on real processes, or in two upgrades each from 0.5.0 and 0.6.0.
+They found no violation in 4,120 runs of the simulation, in 90 s on real processes, or in two upgrades each from 0.5.0 and 0.6.0.
 
 **Not carried over:** faults of packets, which need root (delay, loss, and cuts that outlast TCP's backoff); overload; TLS; pinned rows; drops of the table; Bigtable's change streams; a second site; and further key templates. These have tests of their own, but are in no recorded history.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
@@ -45,10 +46,11 @@ func ListPeriods(events []history.Event) (periods []history.FaultPeriod) {
 	return periods
 }
 
-// ListBackwardSteps returns the steps that the clock faults in events allow cluster time to take.
+// ListBackwardSteps returns the steps that the clock faults in events allow cluster time to take. It steps back to
+// the median of the coordinators' clocks, or to a later clock while one is absent, and only by up to clustertime.MaxStep.
 func ListBackwardSteps(events []history.Event, coordinatorNames []string) (steps []history.BackwardStep) {
 	offsets := make([]time.Duration, len(coordinatorNames))
-	var previousMedian, highestMedian time.Duration
+	possibleOffsets, previousTargets := []time.Duration{0}, []time.Duration{0}
 	for _, event := range events {
 		name, offset, _ := strings.Cut(event.Detail, " ")
 		index := slices.Index(coordinatorNames, name)
@@ -56,11 +58,16 @@ func ListBackwardSteps(events []history.Event, coordinatorNames []string) (steps
 			continue
 		}
 		offsets[index], _ = time.ParseDuration(offset) // setClockOffset has formatted it.
-		median := slices.Sorted(slices.Values(offsets))[len(offsets)/2]
-		if median < previousMedian {
-			steps = append(steps, history.BackwardStep{Time: event.Time, Size: highestMedian - median})
+		targets := slices.Sorted(slices.Values(offsets))[len(offsets)/2:]
+		highestOffset := max(slices.Max(possibleOffsets), targets[0]) // A restart follows any forward step.
+		possibleOffsets = append(possibleOffsets, highestOffset)
+		for _, target := range targets {
+			isInReach := slices.ContainsFunc(possibleOffsets, func(possible time.Duration) bool { return (possible - target).Abs() <= clustertime.MaxStep })
+			if isInReach && target < highestOffset && !slices.Contains(previousTargets, target) {
+				steps, possibleOffsets = append(steps, history.BackwardStep{Time: event.Time, Size: highestOffset - target}), append(possibleOffsets, target)
+			}
 		}
-		previousMedian, highestMedian = median, max(highestMedian, median)
+		previousTargets = targets
 	}
 	return steps
 }

@@ -39,7 +39,7 @@ func isRefusalExplained(operation *history.Operation, options Options) bool {
 	if operation.Refusal == history.RefusalFutureClock {
 		// Cluster time may follow a step only once a majority of the coordinators is available.
 		return slices.ContainsFunc(options.BackwardSteps, func(step history.BackwardStep) bool {
-			return step.Size > pb.MaxClockLead && step.Time <= operation.Return && operation.Call < step.Time+step.Size+options.MaxUnavailable
+			return step.Size > pb.MaxClockLead && step.Time <= operation.Return && operation.Call < step.Time+step.Size-pb.MaxClockLead+options.MaxUnavailable
 		})
 	}
 	return operation.Refusal == "" || options.MaxUnavailable == 0 || slices.ContainsFunc(options.Faults, func(period history.FaultPeriod) bool {

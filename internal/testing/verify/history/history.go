@@ -104,7 +104,7 @@ type FaultPeriod struct {
 	BlocksFlushes bool
 }
 
-// BackwardStep is a time at which the median of the coordinators' clocks was set to Size behind its highest earlier course.
+// BackwardStep is a time from which cluster time may be Size behind its highest earlier offset.
 type BackwardStep struct{ Time, Size time.Duration }
 
 // Range is the keys in [Start, End), where an empty End is unbounded. The other

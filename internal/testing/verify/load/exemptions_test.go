@@ -144,7 +144,10 @@ func TestMergeMayBeRefusedOnlyUntilABackwardStepOfTheMedianHasPassed(t *testing.
 	}{
 		{"merge", []string{"c1 -1m", "c2 -2m"}, 0, true},
 		{"merge", []string{"c1 1m", "c2 2m", "c1 5s"}, 0, true},
-		{"merge", []string{"c1 -1m", "c2 -2m"}, 90 * time.Second, false},
+		{"merge", []string{"c1 -1m", "c2 -2m"}, 79 * time.Second, true},
+		{"merge", []string{"c1 -1m", "c2 -2m"}, 80 * time.Second, false},
+		{"merge", []string{"c1 -16m", "c2 -20h"}, 0, false},
+		{"merge", []string{"c1 -16m", "c2 -20h", "c3 -1m"}, 0, true},
 		{"split", []string{"c1 -1m", "c2 -2m"}, 0, false},
 		{"merge", []string{"c1 -9s", "c2 -2m"}, 0, false},
 		{"merge", []string{"c1 -1m", "s1 -1m", "s2 -1m"}, 0, false},
