@@ -88,10 +88,6 @@ func TestFullDisksRefuseWritesUntilDataIsRemoved(t *testing.T) {
 				rowCount, status := f.fillDisks()
 				require.Greater(t, 3*rowCount*fillValueBytes, serverCount*smallDiskBytes/2, "the rows fill half of the disks")
 				require.Regexp(t, `^unavailable: free disk space .* cannot be written`, status.Summary)
-				for serverName, node := range f.Servers {
-					require.ErrorContains(t, node.CheckHealth(), "the disk is full", serverName)
-					require.NoError(t, node.CheckReads(), serverName)
-				}
 				require.Less(t, len(status.Summary), 250)
 				require.Regexp(t, `server-.* full disk`, status.Details[0])
 				for _, server := range status.Servers {

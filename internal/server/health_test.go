@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +12,29 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
+
+func TestHealthCheckFailsWhileFullDisksRefuseWrites(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		for index, name := range []string{"server-1", "server-2"} {
+			f.Disks[name].SetCapacity(smallDiskBytes)
+			filler, err := f.Disks[name].CreateFile("/filler")
+			require.NoError(t, err)
+			_, err = filler.Write(make([]byte, smallDiskBytes*7/8))
+			require.NoError(t, errors.Join(err, filler.Close()))
+			time.Sleep(5 * time.Second)
+			_, err = f.table.Mutate(t.Context(), newPut("row", "value"))
+			require.Equal(t, index == 1, errors.Is(err, client.ErrNoSpace), "%v", err)
+			for serverName, node := range f.Servers {
+				require.Equal(t, err == nil, node.CheckHealth() == nil, "%s: %v", serverName, node.CheckHealth())
+				require.NoError(t, node.CheckReads(), serverName)
+			}
+		}
+		f.Disks["server-2"].SetCapacity(100 * smallDiskBytes)
+		for name, node := range f.Servers {
+			f.waitUntil(name+" is healthy", func() bool { return node.CheckHealth() == nil })
+		}
+	})
+}
 
 func TestHealthCheckFailsWhileFullMemtablesAwaitTheCoordinators(t *testing.T) {
 	options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 4 << 20 }}
