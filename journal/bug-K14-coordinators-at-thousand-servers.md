@@ -1,6 +1,6 @@
 # K14: four-core coordinators lost their leader at 1,000 servers
 
-Status: not reproduced in a working cluster. The leader did change on one machine, whose 1,000 servers never became usable. Nothing was changed in the code.
+Status: fixed for its worst cause, [H2901](bug-H2901-searches-sustain-overload.md). Four-core coordinators still change their leader about once a minute under a bulk load; the manual asks for eight cores.
 
 **Found by** a model review of the journal.
 
@@ -14,8 +14,8 @@ Status: not reproduced in a working cluster. The leader did change on one machin
 
 A server had 0.02 cores, and needs 0.014 when idle among 60. The run therefore shows that a storm of fences can cost the leader its term, and says nothing about a working cluster. Why the elections began was not traced. An earlier attempt through `cluster up` timed out without output.
 
-**Next.** Use at least 60 machines, as in [the earlier run](thousand-servers.md#960-servers-on-60-machines), and keep the coordinators' logs and scheduling delays. Raft's election timeout is 300 ms at every cluster size.
-
 ## On 60 machines
 
 **The question.** Do three four-core coordinators keep their leader beside 960 servers, now that [their election timeout adapts](slow-coordinators.md), and does overload fence healthy servers ([K13](bug-K13-overload-fences-servers.md))? One machine could not run 1,000 servers. The smallest cluster that showed the bug had 16 servers on each of 60 machines.
+
+**They do not.** The first run had 20 leaders in five minutes, and ended without a majority; [H2901](bug-H2901-searches-sustain-overload.md) has all five runs. In the last, the leader changed seven times in five minutes, of which two followed injected pauses and two were handovers to a faster coordinator. The leader's machine was 5 to 36% idle. No run reached the measured load, and eight cores were not tried again.

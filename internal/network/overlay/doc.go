@@ -12,5 +12,6 @@
 //   - A working route is left only for the direct link. A paused or restarting
 //     peer changes no route.
 //   - The dialer chooses the whole path, so relays hold no routes and cannot loop.
-//   - A relay dials only the peer addresses of the cluster's nodes.
+//   - A relay dials only the peer addresses of the cluster's nodes, and no
+//     coordinator that leaves its own writes unanswered.
 package overlay

@@ -22,6 +22,9 @@ const (
 	minCheckInterval = 500 * time.Millisecond
 	maxCheckInterval = 4 * time.Second
 	checkSpacing     = 20 * time.Millisecond
+	// Checks cost handshakes, and overload stalls many links at once, so they could sustain it. A link therefore
+	// needs a further tick of silence for each serversPerStalledTick servers. See journal/bug-H2901-searches-sustain-overload.md.
+	serversPerStalledTick = 125
 )
 
 // State says how a node reaches a peer.
@@ -90,11 +93,13 @@ func (l *link) recordAnswer() {
 	}
 }
 
+func (l *link) isStalled() bool { return l.silence.Load() > stalledTickCount }
+
 // addTick reports whether the link is stalled. A paused node misses ticks, so its
 // own pause stalls no link.
-func (l *link) addTick() bool {
+func (l *link) addTick(minTickCount int32) bool {
 	silence := l.silence.Load()
-	return silence > 0 && l.silence.CompareAndSwap(silence, silence+1) && silence >= stalledTickCount
+	return silence > 0 && l.silence.CompareAndSwap(silence, silence+1) && silence >= minTickCount
 }
 
 // isCheckDue reports whether a working route has stalled, or a failed direct link
@@ -108,7 +113,7 @@ func (l *link) isCheckDue(isStalled bool) bool {
 func (n *Network) monitorLinks(ctx context.Context) {
 	var nextSweepTime time.Time
 	for clock.WaitForTick(ctx, tickInterval) {
-		links := n.listLinks()
+		links, minTickCount := n.listLinks(), int32(stalledTickCount+len(n.config.ListServers())/serversPerStalledTick)
 		// Links fail together. While one is relayed, the idle ones are checked before their next use.
 		isSweeping := time.Now().After(nextSweepTime) && slices.ContainsFunc(links, func(l *link) bool { return l.getState() == StateRelayed })
 		if isSweeping {
@@ -122,7 +127,7 @@ func (n *Network) monitorLinks(ctx context.Context) {
 			if isIdle {
 				link.hasAnswered.Store(false)
 			}
-			isStalled := link.addTick()
+			isStalled := link.addTick(minTickCount)
 			if isIdle && link.isCheckDue(isStalled) {
 				link.isChecking.Store(true)
 				n.goroutines.Go(func() { n.checkLink(ctx, link, isStalled) })
@@ -186,9 +191,19 @@ func (n *Network) selectRoute(ctx context.Context, link *link, current []string,
 
 // replaceRoute is selectRoute after a probe through current has failed with probeErr.
 func (n *Network) replaceRoute(ctx context.Context, address string, current []string, probeErr error) (relays []string, state State) {
+	link := n.getLink(address)
+	// A peer whose machine accepts connections is usually overloaded or paused. Only behind a proxy can its link have failed.
+	isPeerLate := len(current) == 0 && errors.Is(probeErr, errLateAnswer) && n.getTurnInterval() > 0
+	if isPeerLate && !n.takeTurn(&n.nextLatePeerSearchTime) {
+		return nil, link.getState()
+	}
+	if !n.acquireSearchSlot(ctx, link) {
+		return current, classifyProbe(current, nil)
+	}
 	relays, isFound := n.searchPaths(ctx, address)
+	n.searchCount.Add(-1)
 	// A dead server is normally fenced before the second search.
-	if link := n.getLink(address); !isFound && link.getState() > StateRelayed {
+	if !isFound && link.getState() > StateRelayed && !isPeerLate {
 		relays, isFound = n.probeEveryServer(ctx, link)
 	}
 	if !isFound {

@@ -12,7 +12,7 @@ import (
 // listener serves probes and tunnels, and returns all other connections from Accept.
 type listener struct {
 	net.Listener
-	config     Config
+	network    *Network
 	results    chan acceptResult
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -36,7 +36,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 // WrapListener adds probes and tunnels to a listener of Config.Direct. The dialer
 // of any other connection must write its first eight bytes before it reads.
 func (n *Network) WrapListener(direct net.Listener) net.Listener {
-	l := &listener{Listener: direct, config: n.config, results: make(chan acceptResult)}
+	l := &listener{Listener: direct, network: n, results: make(chan acceptResult)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.goroutines.Go(l.acceptConnections)
 	return l
@@ -88,8 +88,8 @@ func (l *listener) dispatchConnection(accepted net.Conn) {
 	header := make([]byte, headerBytes)
 	byteCount, err := io.ReadFull(accepted, header)
 	if err == nil && isRequest(header) {
-		err = serveRequest(l.ctx, l.config, accepted, header)
-		l.config.Logger.Debug("tunnel ended", "peer", accepted.RemoteAddr(), "error", errors.Join(err, accepted.Close()))
+		err = l.network.serveRequest(l.ctx, accepted, header)
+		l.network.config.Logger.Debug("tunnel ended", "peer", accepted.RemoteAddr(), "error", errors.Join(err, accepted.Close()))
 		return
 	}
 	_ = accepted.SetDeadline(time.Time{})

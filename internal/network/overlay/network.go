@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/release"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -44,11 +45,16 @@ type Network struct {
 	config     Config
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// isProbingEveryServer is set during probeEveryServer.
+	// isProbingEveryServer is set during probeEveryServer, and guards nextPassTime.
 	isProbingEveryServer atomic.Bool
+	nextPassTime         time.Time
+	// searchCount counts the holders of a slot of acquireSearchSlot.
+	searchCount atomic.Int64
 
 	mutex sync.Mutex
 	links map[string]*link // by address
+	// These are when a search may next try the coordinators as relays, and seek a path to a peer that is only late.
+	nextCoordinatorSearchTime, nextLatePeerSearchTime time.Time
 }
 
 // Start returns a network that maintains its routes until Close.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -25,10 +26,12 @@ const port = ":1"
 // Its client calls from server "a" to server "b".
 type fixture struct {
 	*memnet.Fabric
-	t         *testing.T
-	networks  map[string]*Network
-	client    *rpc.Client
-	dialCount atomic.Int64
+	t                    *testing.T
+	networks             map[string]*Network
+	client               *rpc.Client
+	dialCount            atomic.Int64
+	coordinatorDialCount atomic.Int64
+	lateAddresses        sync.Map
 	// isFenced is the state of server "b".
 	isFenced atomic.Bool
 }
@@ -53,7 +56,8 @@ func runNodes(t *testing.T, serverNames string, test func(t *testing.T, f *fixtu
 		}
 		for name := range strings.FieldsSeq(serverNames + " coordinator") {
 			f.networks[name] = Start(Config{
-				Direct: countingNetwork{f.GetHost(name), &f.dialCount}, Address: name + port, Logger: logger,
+				Direct:  countingNetwork{observedNetwork{f.GetHost(name), f}, &f.dialCount},
+				Address: name + port, Logger: logger,
 				ListServers:      func() []string { return servers },
 				IsFenced:         func(address string) bool { return address == "b"+port && f.isFenced.Load() },
 				ListCoordinators: func() []string { return []string{"coordinator" + port} },

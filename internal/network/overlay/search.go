@@ -18,9 +18,14 @@ const (
 	maxSampledServerCount = 12
 	// probeEveryServer tries relayBatchSize servers per probeTimeout.
 	relayBatchSize = 128
+	// In a large cluster, a node pauses for failedPassPauseFactor times the duration of a pass that found nothing.
+	failedPassPauseFactor = 10
 	// coordinatorDelay lets a path through servers win, which keeps the
 	// coordinators off the path of writes wherever that is possible.
 	coordinatorDelay = 200 * time.Millisecond
+	// maxClusterSearchCount is divided among the servers, each of which may run at least one search.
+	maxClusterSearchCount = 1000
+	searchSlotInterval    = 10 * time.Millisecond
 )
 
 // probePath checks that the process at address answers through relays.
@@ -46,9 +51,28 @@ func (n *Network) shuffleServers(address string) []string {
 	return servers
 }
 
-// sampleRelays returns the coordinators and some servers, without this node and address.
+// getTurnInterval returns the time between a node's uses of what all servers together may use only at a bounded
+// rate. It is zero for up to 200 servers.
+func (n *Network) getTurnInterval() time.Duration { return n.getMaxCheckInterval() - maxCheckInterval }
+
+// takeTurn reports whether nextTime has come, and then advances it.
+func (n *Network) takeTurn(nextTime *time.Time) bool {
+	interval := n.getTurnInterval()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if time.Now().Before(*nextTime) {
+		return false
+	}
+	*nextTime = time.Now().Add(interval)
+	return true
+}
+
+// sampleRelays returns some servers and normally the coordinators, without this node and address.
 func (n *Network) sampleRelays(address string) []string {
-	sample := slices.Concat(n.getLink(address).takeUntriedServers(n.shuffleServers(address)), n.config.ListCoordinators())
+	sample := slices.Clone(n.getLink(address).takeUntriedServers(n.shuffleServers(address)))
+	if n.takeTurn(&n.nextCoordinatorSearchTime) { // Each search would cost every coordinator a handshake and a dial.
+		sample = append(sample, n.config.ListCoordinators()...)
+	}
 	// Links fail together, so the relays of another link are likely to work.
 	if relayed := n.ListAddresses(StateRelayed); len(relayed) > 0 {
 		for _, relay := range n.getLink(relayed[rand.N(len(relayed))]).route.Load().relays {
@@ -79,6 +103,19 @@ func (l *link) takeUntriedServers(servers []string) []string {
 		l.isRelayTried[server] = true
 	}
 	return sample
+}
+
+// acquireSearchSlot waits until this node may start a search. It reports false if link has answered meanwhile, or ctx ends.
+func (n *Network) acquireSearchSlot(ctx context.Context, link *link) bool {
+	slotCount := int64(max(1, maxClusterSearchCount/max(1, len(n.config.ListServers()))))
+	for {
+		if count := n.searchCount.Load(); count < slotCount && n.searchCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+		if !clock.Sleep(ctx, searchSlotInterval) || link.hasAnswered.Load() {
+			return false
+		}
+	}
 }
 
 // searchPaths returns the relays of a shortest path to address. It is a
@@ -124,6 +161,14 @@ func (n *Network) probeEveryServer(ctx context.Context, link *link) (relays []st
 	}
 	defer n.isProbingEveryServer.Store(false)
 	nextBatchTime := time.Now()
+	if nextBatchTime.Before(n.nextPassTime) {
+		return nil, false
+	}
+	defer func(startTime time.Time) {
+		if !isFound && n.getTurnInterval() > 0 {
+			n.nextPassTime = time.Now().Add(failedPassPauseFactor * time.Since(startTime))
+		}
+	}(nextBatchTime)
 	for batch := range slices.Chunk(candidates, relayBatchSize) {
 		if !clock.Sleep(ctx, time.Until(nextBatchTime)) || link.hasAnswered.Load() || n.config.isFenced(link.address) {
 			return nil, false

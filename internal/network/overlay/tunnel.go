@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,9 @@ const (
 	requestTimeout = 5 * time.Second
 )
 
+// errLateAnswer means that the first node's machine has accepted the connection, but ctx has ended before the last acknowledgment.
+var errLateAnswer = errors.New("a node has not answered in time")
+
 func isRequest(header []byte) bool { return string(header[:len(requestMagic)]) == requestMagic }
 
 // dialPath dials the first address of path, and asks each node to connect to the
@@ -40,7 +44,7 @@ func dialPath(ctx context.Context, direct transport.Network, path []string) (tun
 	reachedCount, err = extendTunnel(dialed, path[1:])
 	isOpen := stopWatching()
 	if !isOpen {
-		return nil, reachedCount, ctx.Err()
+		return nil, reachedCount, errors.Join(errLateAnswer, ctx.Err())
 	}
 	if err != nil {
 		_ = dialed.Close()
@@ -82,7 +86,7 @@ func readAcknowledgment(tunnel net.Conn) error {
 }
 
 // serveRequest answers a probe, or relays a tunnel until either side ends it.
-func serveRequest(ctx context.Context, config Config, source net.Conn, header []byte) error {
+func (n *Network) serveRequest(ctx context.Context, source net.Conn, header []byte) error {
 	if version := binary.LittleEndian.Uint16(header[4:]); version != protocolVersion {
 		return fmt.Errorf("tunnel request has version %d, expected %d", version, protocolVersion)
 	}
@@ -93,12 +97,16 @@ func serveRequest(ctx context.Context, config Config, source net.Conn, header []
 	if _, err := source.Write([]byte{acknowledgment}); err != nil || string(address) == probeAddress {
 		return err
 	}
-	if !config.isMember(string(address)) {
+	if !n.config.isMember(string(address)) {
 		return fmt.Errorf("tunnel request has address=%.200q, expected the peer address of a node", address)
+	}
+	// All servers may be searching for an overloaded coordinator, and each dial would cost it a handshake.
+	if slices.Contains(n.config.ListCoordinators(), string(address)) && n.getLink(string(address)).isStalled() {
+		return fmt.Errorf("coordinator %s does not answer this relay either", address)
 	}
 	dialContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	target, err := config.Direct.Dial(dialContext, string(address))
+	target, err := n.config.Direct.Dial(dialContext, string(address))
 	if err != nil {
 		return err
 	}

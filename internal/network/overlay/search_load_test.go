@@ -1,0 +1,104 @@
+package overlay
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+)
+
+// observedNetwork counts the dials of the coordinator, and connects to a late address without ever answering.
+type observedNetwork struct {
+	transport.Network
+	fixture *fixture
+}
+
+func (n observedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address == "coordinator"+port {
+		n.fixture.coordinatorDialCount.Add(1)
+	}
+	if _, isLate := n.fixture.lateAddresses.Load(address); isLate {
+		unread, _ := net.Pipe()
+		return unread, nil
+	}
+	return n.Network.Dial(ctx, address)
+}
+
+// stallLinks isolates peers, and has each of the other servers write to them for 10 s.
+func (f *fixture) stallLinks(serverNames string, peers ...string) {
+	for _, peer := range peers {
+		f.Isolate(peer)
+	}
+	for range 20 {
+		for name := range strings.FieldsSeq(serverNames) {
+			for _, peer := range peers {
+				f.networks[name].getLink(peer + port).recordWrite()
+			}
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+func TestRelaysDoNotDialASilentCoordinator(t *testing.T) {
+	const serverCount = 40
+	names := "a b" + listServerNames(serverCount-2)
+	runNodes(t, names, func(t *testing.T, f *fixture) {
+		f.stallLinks(names, "coordinator")
+		require.Less(t, int(f.coordinatorDialCount.Load()), serverCount*maxSampledServerCount, "one search would dial as often")
+	})
+}
+
+func TestSearchesOfALargeClusterShareTheCoordinator(t *testing.T) {
+	const searchingCount = 10
+	runNodes(t, "a b c d"+listServerNames(1000), func(t *testing.T, f *fixture) {
+		f.stallLinks(listServerNames(searchingCount), "b", "c", "d")
+		require.Less(t, int(f.coordinatorDialCount.Load()), 3*searchingCount, "one search for each peer would dial as often")
+	})
+}
+
+// measureDialRate returns the dials a second in the second minute for which "a" writes to 30 peers that do not answer.
+func (f *fixture) measureDialRate() float64 {
+	for second := range 120 {
+		if second == 60 {
+			f.dialCount.Store(0)
+		}
+		for name := range strings.FieldsSeq(listServerNames(30)) {
+			f.networks["a"].getLink(name + port).recordWrite()
+		}
+		time.Sleep(time.Second)
+	}
+	return float64(f.dialCount.Load()) / 60
+}
+
+func TestIsolatedNodeOfALargeClusterRunsOneSearchAtATime(t *testing.T) {
+	runNodes(t, "a b"+listServerNames(1000), func(t *testing.T, f *fixture) {
+		f.Isolate("a")
+		require.Less(t, f.measureDialRate(), 2*maxSampledServerCount/probeTimeout.Seconds())
+	})
+}
+
+func TestLatePeersOfALargeClusterCauseFewSearches(t *testing.T) {
+	runNodes(t, "a b"+listServerNames(1000), func(t *testing.T, f *fixture) {
+		for name := range strings.FieldsSeq(listServerNames(30)) {
+			f.lateAddresses.Store(name+port, true)
+		}
+		const probeRate = 30 / 4.5 // A link stalls after 3 s, and its probe takes 1.5 s.
+		require.Less(t, f.measureDialRate(), 2*probeRate)
+	})
+}
+
+// The searches of an overloaded machine, whose connections fail, are part of its load.
+func TestIsolatedNodeOfALargeClusterComesToRest(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runNodes(t, "a b"+listServerNames(1000), func(t *testing.T, f *fixture) {
+		f.Isolate("a")
+		rate := f.measureDialRate()
+		openbug.RequireCorrect(t, rate < 3, "the node dials %.1f times a second, although one probe of each link would be 1.5", rate)
+	})
+}
