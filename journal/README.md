@@ -89,6 +89,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [Why a crash slowed the survivors' regions](crash-herd.md)
 - [A failure at peak load](failover-at-peak-load.md)
 - [Slow machines](slow-machines.md)
+- [Slow coordinators](slow-coordinators.md)
 - [Slowness by waiting time](slowness-by-waiting-time.md)
 - [The silence timeout on hosts that withhold time](silence-timeout.md)
 - [A rack's failure beside evictions](overlapping-failures.md)
