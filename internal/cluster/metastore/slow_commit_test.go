@@ -35,7 +35,7 @@ func TestSlowCommitEndsBesideQuickReads(t *testing.T) {
 			server.Serve(listener)
 			remote := metastore.NewRemote(fabric.GetHost("server"), metastore.NewCoordinatorDirectory([]string{"coordinator:1"}))
 			defer remote.Close()
-			defer clock.StartRepeating(t.Context(), 100*time.Millisecond, func(ctx context.Context) {
+			defer clock.StartRepeating(t.Context(), 3*time.Millisecond, func(ctx context.Context) {
 				_, _ = metastore.GetEntry(ctx, remote, "other") // It fails only at the end of the test.
 			})()
 			ctx, cancel := context.WithTimeout(t.Context(), 4*commitDelay)
