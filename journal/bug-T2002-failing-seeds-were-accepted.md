@@ -36,6 +36,7 @@ Seed 111230 was not replayed, because its commit is not recorded.
 | --- | --- | --- |
 | 1b17fab5, the old checker | 227001 to 229000 | 228051 |
 | The new checker, only `clock_skew`; only full and nearly full disks | 150; 200 | None |
+| The final rule for merges, only `clock_skew`; with kills of nodes and `clock_step` | 250; 250 | None. Without that rule, 4 of the first 250 fail. |
 | With [the further requests and faults](bug-T2003-checks-that-never-ran.md#the-recorder) | 227001 to 229000, on two commits | None |
 
 ## The balancer

@@ -37,6 +37,8 @@ Of the 693 mutants of 1b17fab5, 679 were detected. Each of the other 14 now is. 
 
 The four tests for the bound, the manifest, the id and the token check a function's result, and not the loss that the rule prevents.
 
+A second run, of the 724 mutants after that day's fixes, left two new ones alive. The test of [H2800](bug-H2800-quick-reads-starve-slow-commits.md) read every 100 ms, and a retry follows within 5 ms; it now reads every 3 ms. The clean stop beside an unmounted server had already been given a test.
+
 ## The recorder
 
 `regiondb verify` is the one recorder, and the simulation shares its load. It gained what the last independent recorder had and could run without root:
