@@ -31,6 +31,10 @@ func (extensions) CallAdmin(c *Client, ctx context.Context, request *pb.AdminReq
 	return c.requestChange(ctx, request)
 }
 
+func (extensions) FetchStatus(c *Client, ctx context.Context) (*pb.ClusterStatus, error) {
+	return c.fetchStatus(ctx)
+}
+
 func (extensions) CallServer(c *Client, ctx context.Context, address string, call func(context.Context, *rpc.Client) error) error {
 	connection := c.router.pool.GetClient(address)
 	return callWhileResponsive(ctx, func(ctx context.Context) error { return call(ctx, connection) },

@@ -16,6 +16,8 @@ var (
 	CallAdmin = functions.CallAdmin
 	// CallServer runs call, and cancels it if the server at address is silent or loses its lease.
 	CallServer = functions.CallServer
+	// FetchStatus returns the message from which GetStatus decodes its result.
+	FetchStatus = functions.FetchStatus
 	// GetClusterID returns the random id of the table's cluster. Together with the
 	// table's id, it distinguishes the table from every other one of the same name.
 	GetClusterID = functions.GetClusterID

@@ -206,7 +206,7 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	if err := c.spawnNodes(ctx, names...); err != nil {
 		return err
 	}
-	if err := c.WaitUntilHealthy(ctx, names...); err != nil {
+	if err := c.waitForHealthCheck(ctx, "/healthz?reads", names); err != nil {
 		return err
 	}
 	err := c.updateDescription(func(current *description) error {
@@ -216,7 +216,7 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.waitUntilAvailable(ctx)
+	return c.waitUntilAvailable(ctx, names)
 }
 
 // StopAll stops the cluster cleanly: the servers before the coordinators, which

@@ -7,10 +7,13 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 const (
@@ -88,19 +91,44 @@ func (c *Cluster) readLogTail(name string) []byte {
 	return content[max(0, len(content)-logTailBytes):]
 }
 
-// waitUntilAvailable waits until every server is live and every region is open.
-func (c *Cluster) waitUntilAvailable(ctx context.Context) error {
+// waitUntilAvailable waits until every server is live and every region is open, and until the nodes with
+// names pass /healthz. On a full disk reads suffice, because the remedy is a deletion.
+func (c *Cluster) waitUntilAvailable(ctx context.Context, names []string) error {
 	administrator, err := c.OpenClient()
 	if err != nil {
 		return err
 	}
 	defer administrator.Close()
 	return waitUntil(ctx, func() error {
-		status, err := administrator.GetStatus(ctx)
-		if err == nil && (status.LiveServerCount < len(c.GetSeeds()) || status.UnavailableRegionCount > 0) {
-			err = fmt.Errorf("%d of %d servers are live and %d regions are unavailable; awaited: %q",
-				status.LiveServerCount, len(c.GetSeeds()), status.UnavailableRegionCount, status.Awaited)
+		status, err := extension.FetchStatus(administrator, ctx)
+		if err != nil {
+			return err
 		}
-		return err
+		if err := checkAvailability(status, len(c.GetSeeds())); err != nil || hasFullDisk(status) {
+			return err
+		}
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout) // The next status may show a full disk.
+		defer cancel()
+		return c.WaitUntilHealthy(probeCtx, names...)
 	})
+}
+
+func hasFullDisk(status *pb.ClusterStatus) bool {
+	return slices.ContainsFunc(status.Servers, func(server *pb.ServerStatus) bool { return server.Server.DiskState == pb.DiskState_DISK_STATE_FULL })
+}
+
+func checkAvailability(status *pb.ClusterStatus, serverCount int) error {
+	liveCount, unavailableCount := 0, status.UnavailableRegionCount
+	for _, server := range status.Servers {
+		if server.Server.Live {
+			liveCount++
+		}
+	}
+	if hasFullDisk(status) {
+		unavailableCount -= status.ReadOnlyRegionCount
+	}
+	if liveCount < serverCount || unavailableCount > 0 {
+		return fmt.Errorf("%d of %d servers are live and %d regions are unavailable; awaited: %q", liveCount, serverCount, unavailableCount, status.Blockers)
+	}
+	return nil
 }
