@@ -9,11 +9,3 @@ func (r *Reservation) HasWaiters() bool {
 	defer r.class.mutex.Unlock()
 	return r.class.next != nil
 }
-
-// HasReserveRoom reports whether reserve could take a further reservation of byteCount now.
-func (p *Pool) HasReserveRoom(reserve Reserve, byteCount int) bool {
-	class := p.getReserve(reserve)
-	class.mutex.Lock()
-	defer class.mutex.Unlock()
-	return class.hasRoom(0, byteCount)
-}

@@ -19,7 +19,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -76,7 +75,6 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	}
 	r.batchSize, r.reservation, r.writer.sendQueue = multiGetSize, s.budget.Work.NewReservation(), newSendQueue(stream)
 	r.progress, r.writer.callMemory, r.writer.unsentLimit = newReadProgress(ctx, ranges), &r.reservation, getUnsentLimit(s.budget)
-	r.connection = callerShare{&pingconn.GetConn(ctx).SlowCallBytes, &s.budget.Work}
 	defer r.releaseMemory(ctx)
 	// The rows before an error are sent too, so that a retry continues after them.
 	err = cmp.Or(preventRetry(ctx, r.readRanges(ctx, ranges)), r.writer.flushChunks())

@@ -1,11 +1,9 @@
 package bigtable
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,7 +11,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
@@ -53,7 +50,6 @@ type readMemory struct {
 	fetchedBytes int
 	// hasLargeRow keeps readScratch out of the pool.
 	hasLargeRow bool
-	connection  callerShare
 }
 
 // estimateRowBytes returns the memory that it takes to filter and forward stored.
@@ -96,38 +92,11 @@ func (m *readMemory) prepareMemory(ctx context.Context, rowCount int64) error {
 	if m.fetchedBytes > 0 {
 		m.requiredBytes = max(m.requiredBytes, m.fetchedBytes+admission.MaxSmallBytes)
 	}
-	for deadline := time.Now().Add(admissionTimeout); ; {
-		if !m.awaitsOwnCaller() {
-			if err := m.reservation.Acquire(ctx, m.requiredBytes, time.Until(deadline)); err != nil {
-				return err
-			}
-			if !m.awaitsOwnCaller() {
-				break
-			}
-		}
-		if m.reservation.Release(); !clock.Sleep(ctx, slowCallerDuration) || time.Now().After(deadline) {
-			return cmp.Or(ctx.Err(), errUnsentReplies)
-		}
+	if err := m.reservation.Acquire(ctx, m.requiredBytes, admissionTimeout); err != nil {
+		return err
 	}
 	m.readScratch = readScratches.Get().(*readScratch)
 	return nil
-}
-
-// awaitsOwnCaller reports whether a large read must wait for the slow calls of its connection. It
-// would be slow too, find no room in the reserve, and keep the reads of other connections waiting.
-func (m *readMemory) awaitsOwnCaller() bool {
-	return m.requiredBytes > maxOrdinaryReadBytes && m.connection.exceedsSlowShare()
-}
-
-// callerShare is a connection's share of the reserve for slow calls. Its zero value has no limit.
-type callerShare struct {
-	slowBytes *atomic.Int64
-	pool      *admission.Pool
-}
-
-// exceedsSlowShare reports whether the connection's slow calls have more memory than the reserve has left.
-func (s callerShare) exceedsSlowShare() bool {
-	return s.slowBytes != nil && s.slowBytes.Load() > 0 && !s.pool.HasReserveRoom(admission.SlowReplyReserve, int(s.slowBytes.Load()))
 }
 
 // reserveRow returns errPaused unless the memory for the current row is available.
@@ -137,7 +106,7 @@ func (m *readMemory) reserveRow(rowBytes int) error {
 		return nil
 	}
 	m.requiredBytes = m.fetchedBytes + rowBytes
-	if m.awaitsOwnCaller() || !m.reservation.TryResize(m.requiredBytes) {
+	if !m.reservation.TryResize(m.requiredBytes) {
 		return errPaused
 	}
 	return nil

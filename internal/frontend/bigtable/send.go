@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 // sendQuotaBytes is how much gRPC queues for a stream before SendMsg blocks. It is
@@ -107,20 +106,12 @@ func (q *sendQueue) beginWait() (endWait func()) {
 	}
 	startTime, ended := time.Now(), make(chan struct{})
 	go func(delay time.Duration) {
-		select {
-		case <-ended:
-			return
-		case <-time.After(delay):
-		}
-		slowBytes, byteCount := &pingconn.GetConn(q.stream.Context()).SlowCallBytes, q.callMemory.GetSize()
-		slowBytes.Add(int64(byteCount))
-		defer slowBytes.Add(-int64(byteCount))
-		for {
-			q.callMemory.TryMoveToReserve(admission.SlowReplyReserve, byteCount)
+		for ; ; delay = slowCallerDuration {
 			select {
 			case <-ended:
 				return
-			case <-time.After(slowCallerDuration):
+			case <-time.After(delay):
+				q.callMemory.TryMoveToReserve(admission.SlowReplyReserve, q.callMemory.GetSize())
 			}
 		}
 	}(slowCallerDuration - q.waitDuration)

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -90,44 +88,33 @@ func TestSlowUploadDelaysNoOtherWrite(t *testing.T) {
 	})
 }
 
-// startUnreadCalls starts ten reads of a large row, each on the result of dialCaller.
-func (f *fixture) startUnreadCalls(t *testing.T, interval time.Duration, dialCaller func() stubs) (streams []bigtablepb.Bigtable_ReadRowsClient) {
-	f.putRows(1, slowValueBytes)
-	for range 10 {
-		stream, err := dialCaller().data.ReadRows(t.Context(), &bigtablepb.ReadRowsRequest{TableName: tableName}, largeMessageOption)
-		require.NoError(t, err)
-		streams = append(streams, stream)
-		time.Sleep(interval)
-	}
-	time.Sleep(2 * time.Second)
-	return streams
+// A program that has paused some scans may need the result of another read before it continues them.
+func TestLargeReadPassesThePausedScansOfItsConnection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putRows(1, slowValueBytes)
+		request, caller := &bigtablepb.ReadRowsRequest{TableName: tableName}, f.dialSlowReader()
+		for range 2 {
+			require.NoError(t, getError(caller.data.ReadRows(t.Context(), request, largeMessageOption)))
+			time.Sleep(time.Second)
+		}
+		require.NoError(t, getError(receiveAll(caller.data.ReadRows(t.Context(), request, largeMessageOption))))
+	})
 }
 
 func (f *fixture) dialSlowReader() stubs {
 	return f.dialAdapter(adapterHost+":3", grpc.WithStaticStreamWindowSize(64<<10))
 }
 
-func TestManyUnreadLargeRowsDelayNoOtherRead(t *testing.T) {
-	for _, interval := range []time.Duration{0, 300 * time.Millisecond} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			streams := f.startUnreadCalls(t, interval, sync.OnceValue(f.dialSlowReader))
-			start := time.Now()
-			require.Equal(t, slowValueBytes, f.readFirstValueLength(t))
-			require.Less(t, time.Since(start), time.Second)
-			var reads sync.WaitGroup
-			for _, stream := range streams {
-				reads.Go(func() { assert.NoError(t, getError(receiveAll(stream, nil))) })
-			}
-			reads.Wait()
-		})
-	}
-}
-
 func TestUnreadLargeRowsOfManyConnectionsDelayNoOtherRead(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.startUnreadCalls(t, time.Second, f.dialSlowReader)
-		_, err := receiveAll(f.data.ReadRows(t.Context(), &bigtablepb.ReadRowsRequest{TableName: tableName}, largeMessageOption))
+		f.putRows(1, slowValueBytes)
+		request := &bigtablepb.ReadRowsRequest{TableName: tableName}
+		for range 10 {
+			require.NoError(t, getError(f.dialSlowReader().data.ReadRows(t.Context(), request, largeMessageOption)))
+			time.Sleep(time.Second)
+		}
+		_, err := receiveAll(f.data.ReadRows(t.Context(), request, largeMessageOption))
 		openbug.RequireCorrect(t, err == nil, "a read waits for slow callers: %v", err)
 	})
 }

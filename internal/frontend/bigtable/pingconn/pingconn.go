@@ -57,9 +57,6 @@ type Conn struct {
 	net.Conn
 	replyWatcher
 	peerSettings
-	// SlowCallBytes is the memory of the connection's large calls that have long been waiting for their caller. The handlers count it.
-	SlowCallBytes atomic.Int64
-
 	filter *callFilter
 	// readErr follows the filtered bytes.
 	readErr  error
