@@ -20,9 +20,9 @@ const (
 	groupCheckInterval = 100 * time.Millisecond
 	// silenceTimeout is how long a slot that does not refuse connections keeps its vote.
 	silenceTimeout = 2 * time.Second
-	// Above slowElectionTimeout, an exclusion waits for slowExclusionDelay. It stops a slow voter for
+	// Above slowCommitLatency, an exclusion waits for slowExclusionDelay. It stops a slow voter for
 	// about ten syncs, which would precede the failover of the servers that failed with the slot.
-	slowElectionTimeout, slowExclusionDelay = 6 * electionTimeout, 30 * time.Second
+	slowCommitLatency, slowExclusionDelay = 400 * time.Millisecond, 30 * time.Second
 	// stopObservationPeriod is how long a stopping voter watches for a failure that began with its stop.
 	stopObservationPeriod = 300 * time.Millisecond
 	// stopPreparationTimeout covers an election and three polls of a silent slot.
@@ -49,7 +49,7 @@ func (m *Member) maintainGroup(ctx context.Context, voter *instance) {
 			})
 		case !answers.isBareMajority():
 			healthyTime = time.Now()
-		case voter.getElectionTimeout() > slowElectionTimeout && time.Since(healthyTime) < slowExclusionDelay:
+		case m.hasSlowQuorum() && time.Since(healthyTime) < slowExclusionDelay:
 		case answers.areSilentSlotsRefusing() || time.Since(healthyTime) > silenceTimeout:
 			err = m.excludeSilentSlot(ctx, answers, answers.areSilentSlotsRefusing())
 		}
@@ -57,6 +57,11 @@ func (m *Member) maintainGroup(ctx context.Context, voter *instance) {
 			m.config.Logger.Debug("the metastore's voters were not changed", "error", err)
 		}
 	}
+}
+
+func (m *Member) hasSlowQuorum() bool {
+	commitLatency, _ := m.measureQuorum()
+	return commitLatency > slowCommitLatency
 }
 
 // areSilentSlotsRefusing reports whether the silent slots appear to have no
