@@ -42,4 +42,11 @@ The measure is one step of a recovery: a commit and a call to a server. The lead
 - **A former leader counts as 100 ms slower for ten minutes.** A follower is idle, as [an evicted server](tail-on-sixty-servers.md#what-the-long-stalls-were) is, so a load that comes with the role would circulate. Now it causes two handovers among three coordinators. A ban of former leaders would have left a third leader with links of 2 s in place.
 - **32 ms, twice the threshold for servers.** A leader that is stopped for 40 of every 80 ms stays. It raises the threshold of evictions to about 100 ms.
 
+On processes, one run each:
+
+| Coordinators | Handovers |
+| --- | --- |
+| Healthy; or all stopped half of the time, for 20 to 180 ms; or all with round trips of 200 ms; or all with flushes of 300 ms. A minute each | 0 |
+| Only the leader stopped like that; or only its flushes at 100 ms | 1 |
+
 `TestLeaderKeepsItsRoleUnlessAnotherIsMuchFaster` has the clusters in which no handover may happen. The rule has not run on the sixty servers.

@@ -22,7 +22,7 @@ const (
 	// StallTimeout is the age at which an unfinished write is a failure.
 	StallTimeout = 5 * time.Second
 	// SlowLatency makes a disk slow, if minSlowCount consecutive writes take it.
-	SlowLatency  = time.Second
+	SlowLatency  = 500 * time.Millisecond
 	minSlowCount = 3
 	interval     = time.Second
 )
@@ -34,8 +34,8 @@ type Probe struct {
 	// PauseFactor times the duration of a write, at most StallTimeout, precedes the wait for the next one. Set it before Run.
 	PauseFactor time.Duration
 
-	isFull atomic.Bool
-	mutex  sync.Mutex
+	isFull, hasWritten atomic.Bool
+	mutex              sync.Mutex
 	// startTime is that of the write in progress, or zero.
 	startTime   time.Time
 	lastErr     error
@@ -65,6 +65,7 @@ func (p *Probe) Run(ctx context.Context, disk vfs.FS, directory string) {
 			p.slowCount = 0
 		}
 		p.mutex.Unlock()
+		p.hasWritten.Store(true)
 		if p.PauseFactor > 0 && err == nil {
 			clock.Sleep(ctx, min(p.PauseFactor*p.GetLatency(), StallTimeout))
 		}
@@ -97,6 +98,14 @@ func (p *Probe) GetLatency() time.Duration {
 		return p.lastLatency
 	}
 	return max(p.lastLatency, time.Since(p.startTime))
+}
+
+// WaitForLatency is GetLatency once the first write has ended, or has taken limit.
+func (p *Probe) WaitForLatency(ctx context.Context, limit time.Duration) time.Duration {
+	for !p.hasWritten.Load() && p.GetLatency() < limit && clock.Sleep(ctx, time.Millisecond) {
+		continue
+	}
+	return p.GetLatency()
 }
 
 // IsSlow reports whether the last writes have all taken SlowLatency or more.

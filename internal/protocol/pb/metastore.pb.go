@@ -775,8 +775,10 @@ type GateReport struct {
 	UnverifiedIndex uint64 `protobuf:"varint,27,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
 	// The latency of the member's disk probe. Zero up to release 0.6.0.
 	SyncMicroseconds uint64 `protobuf:"varint,28,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether a stopped member's disk was slow when it drew stop_id. Absent up to release 0.6.0.
+	HasSlowDisk   *bool `protobuf:"varint,29,opt,name=has_slow_disk,json=hasSlowDisk,proto3,oneof" json:"has_slow_disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateReport) Reset() {
@@ -996,6 +998,13 @@ func (x *GateReport) GetSyncMicroseconds() uint64 {
 		return x.SyncMicroseconds
 	}
 	return 0
+}
+
+func (x *GateReport) GetHasSlowDisk() bool {
+	if x != nil && x.HasSlowDisk != nil {
+		return *x.HasSlowDisk
+	}
+	return false
 }
 
 // MetastoreCheckpoint describes a verified state of one member directory's database.
@@ -1385,7 +1394,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\x12+\n" +
 	"\x11checksum_revision\x18\n" +
 	" \x01(\x03R\x10checksumRevision\x12\x18\n" +
-	"\apadding\x18\v \x01(\fR\apadding\"\xc0\a\n" +
+	"\apadding\x18\v \x01(\fR\apadding\"\xfb\a\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
@@ -1421,9 +1430,11 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\apadding\x18\x19 \x01(\fR\apadding\x12'\n" +
 	"\x0funverified_term\x18\x1a \x01(\x04R\x0eunverifiedTerm\x12)\n" +
 	"\x10unverified_index\x18\x1b \x01(\x04R\x0funverifiedIndex\x12+\n" +
-	"\x11sync_microseconds\x18\x1c \x01(\x04R\x10syncMicrosecondsB\r\n" +
+	"\x11sync_microseconds\x18\x1c \x01(\x04R\x10syncMicroseconds\x12'\n" +
+	"\rhas_slow_disk\x18\x1d \x01(\bH\x02R\vhasSlowDisk\x88\x01\x01B\r\n" +
 	"\v_cluster_idB\v\n" +
-	"\t_checksumJ\x04\b\b\x10\t\"\xc7\x01\n" +
+	"\t_checksumB\x10\n" +
+	"\x0e_has_slow_diskJ\x04\b\b\x10\t\"\xc7\x01\n" +
 	"\x13MetastoreCheckpoint\x12)\n" +
 	"\x10coordinator_name\x18\x01 \x01(\tR\x0fcoordinatorName\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1a\n" +

@@ -59,6 +59,16 @@ var slowCoordinatorMutants = []mutant{
 		"coordinator", "DistantCoordinatorsLearn",
 	},
 	{
+		"a slow disk seeds last",
+		"cluster/metastore/etcd/restart_plan.go", "return p[slot].report.GetHasSlowDisk()", "return false",
+		"cluster/metastore/etcd", "FastestOfEqualLogs",
+	},
+	{
+		"a leader raises its timeout without an election",
+		"cluster/metastore/etcd/election_timeout.go", "b.requiredTimeout > 2*electionTimeout", "false",
+		"cluster/metastore/etcd", "RaisesItsTimeoutWithoutAnElection",
+	},
+	{
 		"a repeated seal has a longer timeout",
 		"replication/wal/copies.go", "timeout = max(timeout, c.LiveInspectTimeout)", "",
 		"coordinator", "RecoveryOutlastsSlowLinks",

@@ -62,6 +62,13 @@ func (b *electionBackoff) recordStatus(term, leaderID uint64, commitLatency time
 	}
 }
 
+// protectLeader raises a leader's timeout before a slow commit deposes it. That delays no election.
+func (b *electionBackoff) protectLeader() {
+	if b.requiredTimeout > 2*electionTimeout {
+		b.timeout = min(max(b.timeout, b.requiredTimeout), maxElectionTimeout)
+	}
+}
+
 // getRaftInternals returns two fields that etcd sets once, before its start, and does not export.
 // Both are safe for concurrent use.
 func getRaftInternals(server *etcdserver.EtcdServer) (raft.Node, *time.Ticker) {
@@ -77,8 +84,11 @@ func (m *Member) adaptElectionTimeout(i *instance) {
 		status := node.Status()
 		commitLatency, _ := m.measureQuorum()
 		backoff.recordStatus(status.GetTerm(), status.Lead, commitLatency, time.Now())
+		if status.RaftState == raft.StateLeader {
+			backoff.protectLeader()
+		}
 		timeout := backoff.timeout
-		if excess := int64(timeout - electionTimeout); i.electionTimeoutExcess.Swap(excess) != excess {
+		if excess := int64(timeout - electionTimeout); time.Duration(i.electionTimeoutExcess.Swap(excess)-excess).Abs() >= electionTimeout {
 			m.config.Logger.Info("the metastore's election timeout follows the latency of the coordinators' disks and links", "timeout", timeout)
 		}
 		if timeout > electionTimeout && status.RaftState == raft.StateLeader {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/diskprobe"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // copyWithDelay closes target after source has ended.
@@ -161,4 +162,43 @@ func TestElectionTimeoutFollowsElectionsAndCommits(t *testing.T) {
 		}
 		require.Equal(t, test.expected, backoff.timeout, name)
 	}
+}
+
+func TestLeaderOnASlowDiskRaisesItsTimeoutWithoutAnElection(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startNode(0, allowBootstrap, func(config *Config) { config.ProbedFS = slowFS{} })
+	c.waitUntilReady(0)
+	c.waitUntil("the timeout covers a commit", func() bool {
+		return c.nodes[0].voter.Load().getElectionTimeout() >= commitLatencyFactor*diskprobe.SlowLatency
+	})
+}
+
+// See journal/bug-H2931-slow-seed-blocks-restart.md.
+func TestFastestOfEqualLogsSeeds(t *testing.T) {
+	slow, fast := new(true), new(false)
+	for _, test := range []struct {
+		hasSlowDisks [3]*bool
+		lastIndexes  [3]uint64
+		expectedSlot int
+	}{
+		{[3]*bool{fast, fast, fast}, [3]uint64{5, 5, 5}, 0},
+		{[3]*bool{slow, slow, fast}, [3]uint64{5, 5, 5}, 2},
+		{[3]*bool{slow, slow, slow}, [3]uint64{5, 5, 5}, 0},
+		{[3]*bool{fast, slow, fast}, [3]uint64{5, 6, 5}, 1},
+		{[3]*bool{slow, fast, nil}, [3]uint64{5, 5, 5}, 0},
+	} {
+		var answers pollResult
+		for slot, hasSlowDisk := range test.hasSlowDisks {
+			answers = append(answers, answer{report: &pb.GateReport{StopId: 1, HasServed: true, LastTerm: 1, LastIndex: test.lastIndexes[slot], HasSlowDisk: hasSlowDisk}})
+		}
+		require.Equal(t, test.expectedSlot, answers.planRestart().seedSlot, "%v", answers)
+	}
+}
+
+func TestStoppedSlotReportsItsSlowDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	c.stopNodes(c.listSlots()...)
+	c.startNode(0, func(config *Config) { config.ProbedFS = slowFS{} })
+	c.waitUntil("the slot offers its log", func() bool { return isStopped(c.nodes[0].getReport()) })
+	require.True(t, c.nodes[0].getReport().GetHasSlowDisk())
 }

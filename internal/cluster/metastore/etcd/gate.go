@@ -24,6 +24,8 @@ const (
 	// elect a leader.
 	stalledGroupTimeout  = 10 * time.Second
 	maxLeaderCallTimeout = 8 * callTimeout
+	// A disk whose sync takes slowSeedLatency seeds only if no other has an equal log. A seed needs about 70 syncs.
+	slowSeedLatency = 100 * time.Millisecond
 	// seedTermIncrement puts a new group's log above that of any member left out.
 	seedTermIncrement = 1 << 20
 )
@@ -87,6 +89,7 @@ func (m *Member) startVoter(ctx context.Context, log verifiedLog, damage error) 
 		StopId: drawID(), LastTerm: log.lastTerm, LastIndex: log.lastIndex, CurrentTerm: max(log.currentTerm, storedTerm),
 		HasServed: m.disk.hasServed(), Bootstrap: m.config.Bootstrap, ClusterId: log.getClusterID(),
 	}
+	stopped.HasSlowDisk = new(log.lastIndex != 0 && m.diskProbe.WaitForLatency(ctx, slowSeedLatency) >= slowSeedLatency)
 	if damage != nil {
 		stopped.Damage = damage.Error()
 	}

@@ -59,6 +59,11 @@ func (p pollResult) planRestart() restartPlan {
 	}
 	candidates = slices.DeleteFunc(candidates, func(slot int) bool { return p.lacksClusterID(p[slot].report) })
 	if len(candidates) > 0 && p.countSlots(isRunning) == 0 && !slices.ContainsFunc(plan.missingSlots, p.isAwaited) {
+		// An earlier release selects the first of equal logs, and would wait for a slot that defers to it.
+		if p.countSlots(func(report *pb.GateReport) bool { return isAnswered(report) && report.HasSlowDisk == nil }) == 0 {
+			hasSlowDisk := func(slot int) bool { return p[slot].report.GetHasSlowDisk() }
+			candidates = append(slices.DeleteFunc(slices.Clone(candidates), hasSlowDisk), candidates...)
+		}
 		plan.seedSlot = slices.MaxFunc(candidates, func(a, b int) int {
 			return cmp.Or(cmp.Compare(p[a].report.LastTerm, p[b].report.LastTerm), cmp.Compare(p[a].report.LastIndex, p[b].report.LastIndex))
 		})
