@@ -5,6 +5,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,8 +23,9 @@ import (
 const mountedPath = "/var/lib/regiondb"
 
 var (
-	diskMount = procfs.MountInfo{MountPoint: mountedPath, Root: "/"}
-	noMount   = procfs.MountInfo{MountPoint: "/other", Root: "/"}
+	identityFileNames = []string{"/data_disk.json", "/identity.json"}
+	diskMount         = procfs.MountInfo{MountPoint: mountedPath, Root: "/"}
+	noMount           = procfs.MountInfo{MountPoint: "/other", Root: "/"}
 )
 
 // runMountedCluster gives each server the value of *mount at its start, for its data or its journal.
@@ -117,26 +120,56 @@ func TestUnmountedServersReceiveNoRegionAndNoFile(t *testing.T) {
 	})
 }
 
-func TestServerStopsWhenItsDiskIsMountedLate(t *testing.T) {
-	for fileName, isJournal := range map[string]bool{"data_disk.json": false, "identity.json": true} {
-		t.Run(fileName, func(t *testing.T) {
-			mount := diskMount
-			runMountedCluster(t, 4, isJournal, &mount, func(t *testing.T, f *fixture) {
-				const name = "server-1"
-				path := mountedPath + "/" + fileName
-				original, err := f.Disks[name].Clone().OpenReadOnlyFile(path)
-				require.NoError(t, err)
-				mount = noMount
-				f.restartOnDisks([]string{name}, nil)
-				time.Sleep(10 * time.Second)
-				require.ErrorContains(t, f.Servers[name].CheckHealth(), "is no longer on a mount")
-				mounted, err := f.Disks[name].CreateFile(path + ".mounted")
-				require.NoError(t, err)
-				_, err = io.Copy(mounted, io.NewSectionReader(original, 0, 1<<20))
-				require.NoError(t, err)
-				require.NoError(t, f.Disks[name].RenameFile(path+".mounted", path))
-				time.Sleep(10 * time.Second)
-				require.ErrorContains(t, f.StopServer(name), mountedPath+" is on another disk than at the start")
+// memfs has no mounts. The test stands in for one by writing the mounted identity files into the running
+// server's directory, and afterwards carrying their absence over to the mounted disk.
+func TestLateMountStopsTheServersAndTrustsNoCopy(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isCopy=%t", isCopy), func(t *testing.T) {
+			var mountCount atomic.Int64
+			configure := func(config *server.Config) {
+				config.DataDirectory = mountedPath
+				config.WatchDirectory = func(string) func() bool {
+					startCount := mountCount.Load()
+					return func() bool { return mountCount.Load() != startCount }
+				}
+			}
+			runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: configure}, 4, func(t *testing.T, f *fixture) {
+				names := slices.Sorted(maps.Keys(f.Servers))
+				f.writeRows("on the mounted disks")
+				mounted := f.CopyDisks()
+				if isCopy {
+					f.writeFilesAndLog()
+				} else {
+					mounted = f.restartOnDisks(names, nil)
+				}
+				for _, name := range names {
+					for _, fileName := range identityFileNames {
+						source, err := mounted[name].OpenReadOnlyFile(mountedPath + fileName)
+						require.NoError(t, err)
+						target, err := f.Disks[name].CreateFile(mountedPath + fileName)
+						require.NoError(t, err)
+						_, err = io.Copy(target, io.NewSectionReader(source, 0, 1<<20))
+						require.NoError(t, err)
+					}
+				}
+				mountCount.Add(1)
+				time.Sleep(time.Minute)
+				for _, name := range names {
+					require.ErrorContains(t, f.StopServer(name), mountedPath+" is on another disk than at the start")
+					for _, fileName := range identityFileNames {
+						if _, err := f.Disks[name].OpenReadOnlyFile(mountedPath + fileName); err != nil {
+							require.NoError(t, mounted[name].RemoveFile(mountedPath+fileName))
+						}
+					}
+				}
+				if f.restartOnDisks(names, mounted); isCopy {
+					time.Sleep(20 * time.Second)
+					require.Contains(t, strings.Join(f.getStatus().Blockers, "\n"), "whose disks differ from the former ones")
+					require.Empty(t, f.writeProbeRows())
+					return
+				}
+				f.waitUntilHealthy()
+				f.requireRows()
 			})
 		})
 	}

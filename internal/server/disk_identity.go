@@ -61,7 +61,6 @@ func (s *Server) claimDirectories(ctx context.Context, clusterID uint64) (disks 
 	if s.isCopyBelowMount(journal, s.config.getJournalDirectory(), accepted.JournalDiskId, accepted.JournalMount) {
 		journal = nil
 	}
-	s.storedDiskIDs = map[string]uint64{filepath.Join(s.config.DataDirectory, dataDiskFileName): disks.data.ID}
 	if disks.journal, err = s.claimJournal(ctx, unclaimed, journal, isJournalSeparate); err != nil {
 		return disks, err
 	}
@@ -130,7 +129,6 @@ func (s *Server) claimJournal(ctx context.Context, claimed identity, stored *ide
 	if claimed.Directory, err = filepath.Abs(s.config.getJournalDirectory()); err != nil {
 		return logstore.DiskIdentity{}, err
 	}
-	s.storedDiskIDs[path] = claimed.ID
 	journalNames, err := s.config.FS.ListDirectory(s.config.getLogDirectory())
 	switch {
 	case stored == nil || errors.Is(err, fs.ErrNotExist):
@@ -141,7 +139,7 @@ func (s *Server) claimJournal(ctx context.Context, claimed identity, stored *ide
 	// Otherwise the directory is from release 0.4.0 or earlier, or it has lost the journal file
 	// that each start creates, and with it what its processes acknowledged.
 	if claimed.CreationRevision = stored.CreationRevision; stored.ID != 0 && len(journalNames) > 0 {
-		claimed.ID, s.storedDiskIDs[path] = stored.ID, stored.ID
+		claimed.ID = stored.ID
 	} else if stored.ID != 0 { // With its former revision, an emptied directory would count as an earlier one.
 		if claimed.CreationRevision, err = s.metastore.ReadRevision(ctx); err != nil {
 			return logstore.DiskIdentity{}, err
@@ -156,7 +154,7 @@ func (s *Server) claimJournal(ctx context.Context, claimed identity, stored *ide
 	}
 	if err := writeJSONFile(s.config.FS, path, claimed); err != nil { // A server with a full or failing disk must start.
 		s.logger.Warn("the journal's identity is not stored until a later start", "error", err)
-		if s.storedDiskIDs[path] = 0; stored.ID == 0 {
+		if stored.ID == 0 {
 			return stored.DiskIdentity, nil
 		}
 	} else {

@@ -83,6 +83,8 @@ type Config struct {
 	GenerateLoad func(coreCount float64, duration time.Duration)
 	// ListMounts, unless nil, returns the mounts of the process, by which a missing mount differs from a replaced disk.
 	ListMounts func() ([]*procfs.MountInfo, error)
+	// WatchDirectory, unless nil, is vfs.WatchDirectory for FS.
+	WatchDirectory func(path string) (hasChanged func() bool)
 	// OnJoining, unless nil, receives the server before Start waits for the
 	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.
 	OnJoining func(*Server)
@@ -162,10 +164,9 @@ type Server struct {
 	diskProbe, journalProbe diskprobe.Probe
 
 	// isRemoving follows the last record of the server that the catalog had. Close sets isRemoved.
-	isRemoving atomic.Bool
-	isRemoved  bool
-	// storedDiskIDs has the id that the start left in each identity file, by its path. It is zero after a failed write.
-	storedDiskIDs map[string]uint64
+	isRemoving       atomic.Bool
+	isRemoved        bool
+	directoryWatches []directoryWatch
 
 	stopIncarnations context.CancelCauseFunc
 	stopped          chan struct{}

@@ -80,6 +80,7 @@ func (s *Server) startComponents(ctx context.Context) error {
 	if err := s.lockJournalDirectory(); err != nil {
 		return err
 	}
+	s.startDirectoryWatches()
 	s.addCleanup(s.eraseIfRemoved)
 	s.loadStoredClusterID()
 	s.config.setLogLimits(processors.GetMaxCount())
@@ -306,7 +307,7 @@ func (s *Server) startTasks(first *incarnation) {
 
 	incarnationContext, stopIncarnations := context.WithCancelCause(ctx)
 	s.stopIncarnations = stopIncarnations
-	s.tasks.Go(func() { s.watchDirectories(ctx) })
+	s.tasks.Go(func() { s.watchDirectories(ctx, first.record) })
 	s.tasks.Go(func() {
 		defer close(s.stopped)
 		s.stopErr = s.runIncarnations(incarnationContext, first)

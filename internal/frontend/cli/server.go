@@ -92,6 +92,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		ConfirmsReads:    f.confirmsReads,
 		JournalDirectory: f.journalDirectory,
 		ListMounts:       procfs.GetMounts,
+		WatchDirectory:   vfs.WatchDirectory,
 		GetCPUTime:       processors.GetCPUTime,
 		GenerateLoad:     processors.GenerateLoad,
 		GetRunDelay:      processors.GetRunDelay,

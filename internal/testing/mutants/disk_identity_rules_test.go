@@ -5,8 +5,13 @@ func init() { mutants = append(mutants, diskIdentityMutants...) }
 var diskIdentityMutants = []mutant{
 	{
 		"a late mount stops the server",
-		"server/directory_change.go", "claimedID != 0 && stored.ID != claimedID", "claimedID != 0 && false",
-		"coordinator", "ServerStopsWhenItsDiskIsMountedLate",
+		"server/directory_change.go", "if watch.hasChanged() {", "if false {",
+		"coordinator", "LateMount",
+	},
+	{
+		"a late mount of a copy is another disk",
+		"server/directory_change.go", "stored == nil || stored.ID != claimedID", "stored == nil || true",
+		"coordinator", "LateMount",
 	},
 	{
 		"a hidden mount is missing",
