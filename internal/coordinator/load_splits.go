@@ -13,9 +13,10 @@ const (
 	minGrowthFactor = 1.5
 	// While its neighbor has under minSiblingShare of its rate, that part is not split for
 	// minSplitHold, times splitHoldFactor for each earlier split of the same moving load.
-	minSiblingShare            = 0.1
-	minSplitHold, maxSplitHold = 10 * time.Second, time.Hour
-	splitHoldFactor            = 4
+	// From minSplitHold on, the part has grown, and the rest of the load may still be leaving its neighbor.
+	minSiblingShare, minLateSiblingShare = 0.1, 0.5
+	minSplitHold, maxSplitHold           = 10 * time.Second, time.Hour
+	splitHoldFactor                      = 4
 )
 
 // outerPart is the first or last part of a split by load. After the split, only the passes use it.
@@ -46,9 +47,13 @@ func (b *balancer) markMovingLoads(regions []*planning.Region, requestRates map[
 		}
 		part.firstRate = cmp.Or(part.firstRate, region.RequestRate)
 		siblingRate, hasSibling := requestRates[part.siblingID]
-		if age := time.Since(part.splitTime); age >= minSplitHold && region.RequestRate <= minGrowthFactor*part.firstRate {
+		age, minShare := time.Since(part.splitTime), minSiblingShare
+		if age >= minSplitHold {
+			minShare = minLateSiblingShare
+		}
+		if age >= minSplitHold && region.RequestRate <= minGrowthFactor*part.firstRate {
 			b.outerParts.Set(region.Route.RegionId, nil, 0)
-		} else if age < part.hold && hasSibling && siblingRate < minSiblingShare*region.RequestRate {
+		} else if age < part.hold && hasSibling && siblingRate < minShare*region.RequestRate {
 			region.HasMovingLoad = true
 		}
 	}
