@@ -54,3 +54,5 @@ Seed 111230 was not replayed, because its commit is not recorded.
 The test then passed 300 other seeds, with 4 and 12 servers at all four loads. Both fixes ran only in the planner's simulation.
 
 **Remains:** `TestHotRangeInABusyClusterIsRelieved` fails 5 of 500 unused seeds with four servers, before and after. The first relief leaves 103 to 104%. In the one seed that was traced, the second came after 14 s instead of 12. That is a missed target for speed; its limit is unchanged.
+
+**A gap that a second reader found.** If most coordinators' clocks jump ahead by over 15 minutes and return, the checker accepts refused merges for the rest of the run. Cluster time follows such a jump only across a restart of all coordinators, for which the checker asks no evidence.
