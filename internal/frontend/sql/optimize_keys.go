@@ -16,7 +16,7 @@ func (n *scanNode) isKeyPart(e *expression) bool {
 func (b *builder) compileKeyFilter(n *scanNode, condition *expression) func(*execution) aggregate.Predicate {
 	b.countWork(1)
 	if searchesConstantRows(condition) {
-		return n.compileRowKeyFilter(condition)
+		return b.compileRowKeyFilter(n, condition)
 	}
 	if condition.operation != andOperation && condition.operation != orOperation || condition.isConstant {
 		if !condition.isComparison() && condition.operation != inOperation || !slices.ContainsFunc(condition.arguments, n.isKeyPart) || hasSubquery(condition) {
@@ -44,13 +44,22 @@ func searchesConstantRows(condition *expression) bool {
 }
 
 // compileRowKeyFilter is compileKeyFilter for searchesConstantRows. Of many rows it uses only the first key part.
-func (n *scanNode) compileRowKeyFilter(condition *expression) func(*execution) aggregate.Predicate {
+func (b *builder) compileRowKeyFilter(n *scanNode, condition *expression) func(*execution) aggregate.Predicate {
 	fields := condition.arguments[1].arguments
 	firstIndex := findExpression(fields, n.getKeyColumn(0))
 	if firstIndex < 0 {
 		return nil
 	}
+	hasRunSlot, firstKeySlots := b.newSlot("the scan has run", value.Boolean).slot, slotSet{}.addReads(n.getKeyColumn(0))
+	boundsKeyByOuterRow := func(predicate serverPredicate) bool {
+		return predicate.condition.readsAny(firstKeySlots) && !n.suppliesAllSlots(predicate.condition)
+	}
 	return func(x *execution) aggregate.Predicate {
+		// Deriving the ranges again for each outer row would cost more than reading the keys that this row selects.
+		if x.slots[hasRunSlot].IsTrue() && slices.ContainsFunc(n.predicates, boundsKeyByOuterRow) {
+			return aggregate.Predicate{Operator: aggregate.OperatorAnd}
+		}
+		x.slots[hasRunSlot] = value.NewBoolean(true)
 		rows := x.evaluate(condition.arguments[0]).GetElements()[0].GetElements()
 		compareField := func(index int, rows ...value.Value) aggregate.Predicate {
 			operand := n.compileOperand(fields[index])

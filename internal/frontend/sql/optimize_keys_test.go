@@ -1,13 +1,17 @@
 package sql
 
 import (
+	"context"
 	"fmt"
+	"iter"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/schema"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/postgrestest"
 )
@@ -49,4 +53,30 @@ func TestLongListOfRowsIsSearched(t *testing.T) {
 	plan := strings.Join(runQuery(t.Context(), session, "EXPLAIN SELECT * FROM readings WHERE (meter_id, pulses) IN "+formatRowList("(42, 1)")).rows, "\n")
 	require.Contains(t, plan, "Filter: "+searchRowsFunction.Name)
 	require.Contains(t, plan, "Key ranges: 14,")
+}
+
+// A rowListCounter counts the scans whose key filter has several alternatives.
+type rowListCounter struct {
+	Database
+	listCount int
+}
+
+func (d *rowListCounter) SelectRows(ctx context.Context, tableName string, tableID uint64, query *aggregate.Select) iter.Seq2[[]schema.Value, error] {
+	if query.KeyFilter != nil && len(query.KeyFilter.Children) > 1 {
+		d.listCount++
+	}
+	return d.Database.SelectRows(ctx, tableName, tableID, query)
+}
+
+func TestScanForEachMeterDerivesTheRangesOfARowListOnce(t *testing.T) {
+	database := &rowListCounter{Database: newMemorySession(SessionOptions{}, generateTables(1)).options.Database}
+	for condition, listCount := range map[string]int{
+		"r.meter_id IN (m.meter_id, m.meter_id + 1)": 1, "r.meter_id BETWEEN m.meter_id AND m.meter_id + 1": 1, "r.meter_id > m.meter_id": 1, "r.time = m.installed": 9,
+	} {
+		database.listCount = 0
+		actual := runQuery(t.Context(), NewSession(SessionOptions{Database: database}),
+			"SELECT (SELECT count(*) + m.meter_id FROM readings r WHERE "+condition+" AND (r.meter_id, pulses) IN (VALUES (1, 2), (3, 4))) FROM meters m")
+		require.Empty(t, actual.errorCode, actual.errorMessage)
+		require.Equal(t, listCount, database.listCount, condition)
+	}
 }
