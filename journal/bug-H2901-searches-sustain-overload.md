@@ -20,6 +20,8 @@ Sixty four-core machines had 16 servers each, with TLS, beside three four-core c
 
 The times are those for 960 servers. The intervals are zero for up to 200, and 1,000 searches are divided among the servers, so small clusters behave as before.
 
+A tester then saw a cut leader among 205 servers repair only 15 links a second, because of the limit on searches. A link that waits for its turn now tries, once, the relays that another has just found (`TestNodeThatReachesOnlyTheCoordinatorRepairsHundredsOfLinks`). That change has not run on the 60 machines.
+
 - **Wrong guess:** that the coordinators were the bottleneck. They were only the first to fail.
 - **Rejected:** Never searching for a peer that accepts connections: behind a proxy, its link may have failed. Limiting the direct probes too: a cut of 100 links would then take over a minute to notice.
 - **Cost:** Among 1,000 servers, a failed link is noticed 2 s later. Behind proxies a node repairs one link in 15 s, and after a pass that found nothing, the next waits for two minutes.

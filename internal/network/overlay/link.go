@@ -197,11 +197,10 @@ func (n *Network) replaceRoute(ctx context.Context, address string, current []st
 	if isPeerLate && !n.takeTurn(&n.nextLatePeerSearchTime) {
 		return nil, link.getState()
 	}
-	if !n.acquireSearchSlot(ctx, link) {
+	relays, isFound, isStalled := n.searchInTurn(ctx, link)
+	if !isStalled {
 		return current, classifyProbe(current, nil)
 	}
-	relays, isFound := n.searchPaths(ctx, address)
-	n.searchCount.Add(-1)
 	// A dead server is normally fenced before the second search.
 	if !isFound && link.getState() > StateRelayed && !isPeerLate {
 		relays, isFound = n.probeEveryServer(ctx, link)

@@ -48,8 +48,9 @@ type Network struct {
 	// isProbingEveryServer is set during probeEveryServer, and guards nextPassTime.
 	isProbingEveryServer atomic.Bool
 	nextPassTime         time.Time
-	// searchCount counts the holders of a slot of acquireSearchSlot.
-	searchCount atomic.Int64
+	// searchCount and lastFoundRelays belong to searchInTurn.
+	searchCount     atomic.Int64
+	lastFoundRelays atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	links map[string]*link // by address

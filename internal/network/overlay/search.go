@@ -105,17 +105,29 @@ func (l *link) takeUntriedServers(servers []string) []string {
 	return sample
 }
 
-// acquireSearchSlot waits until this node may start a search. It reports false if link has answered meanwhile, or ctx ends.
-func (n *Network) acquireSearchSlot(ctx context.Context, link *link) bool {
-	slotCount := int64(max(1, maxClusterSearchCount/max(1, len(n.config.ListServers()))))
-	for {
+// searchInTurn is searchPaths within the node's limit of concurrent searches. Links fail together, so while it waits,
+// it tries once the relays that another search has found meanwhile. isStalled is false if link has answered, or ctx ends.
+func (n *Network) searchInTurn(ctx context.Context, link *link) (relays []string, isFound, isStalled bool) {
+	slotCount, earlierRelays := int64(max(1, maxClusterSearchCount/max(1, len(n.config.ListServers())))), n.lastFoundRelays.Load()
+	for hasTriedRelays := false; ; {
 		if count := n.searchCount.Load(); count < slotCount && n.searchCount.CompareAndSwap(count, count+1) {
-			return true
+			break
+		}
+		if found := n.lastFoundRelays.Load(); found != earlierRelays && !hasTriedRelays && !slices.Contains(*found, link.address) && !n.config.isFenced(link.address) {
+			hasTriedRelays = true
+			if _, err := n.probePath(ctx, *found, link.address); err == nil {
+				return *found, true, true
+			}
 		}
 		if !clock.Sleep(ctx, searchSlotInterval) || link.hasAnswered.Load() {
-			return false
+			return nil, false, false
 		}
 	}
+	defer n.searchCount.Add(-1)
+	if relays, isFound = n.searchPaths(ctx, link.address); isFound {
+		n.lastFoundRelays.Store(new(relays))
+	}
+	return relays, isFound, true
 }
 
 // searchPaths returns the relays of a shortest path to address. It is a

@@ -102,3 +102,16 @@ func TestIsolatedNodeOfALargeClusterComesToRest(t *testing.T) {
 		openbug.RequireCorrect(t, rate < 3, "the node dials %.1f times a second, although one probe of each link would be 1.5", rate)
 	})
 }
+
+func TestNodeThatReachesOnlyTheCoordinatorRepairsHundredsOfLinks(t *testing.T) {
+	const linkCount = 300
+	others := listServerNames(1000)
+	runNodes(t, "a b"+others, func(t *testing.T, f *fixture) {
+		f.cutLinks("a", "b"+others)
+		for name := range strings.FieldsSeq(listServerNames(linkCount)) {
+			f.networks["a"].getLink(name + port).recordWrite()
+		}
+		time.Sleep(20 * time.Second)
+		require.GreaterOrEqual(t, len(f.networks["a"].ListAddresses(StateRelayed)), linkCount)
+	})
+}
