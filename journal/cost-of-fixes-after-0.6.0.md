@@ -30,3 +30,18 @@ No request failed, and no reply was wrong.
 | Gateways' cores | 7.65, 7.73, 7.82 | 7.72, 7.82, 7.98 |
 | p99 of single-row reads, ms | 8.6, 6.7, 5.6 | 8.3, 5.6, 5.0 |
 | p99 of appends, ms | 14.5, 11.5, 10.6 | 13.4, 10.4, 9.6 |
+
+## The later fixes
+
+The first method again, from 1b17fab5 to 9ff5de72. That covers the fixes for slow coordinators, memory, mounts, purges and relays. Both generators use the Go client's default rows, so the figures are not comparable with the first table. The host delayed the first run of 1b17fab5 by 1,040 CPU-seconds, and the others by under 10.
+
+| Figure | 1b17fab5 | 9ff5de72 |
+| --- | --- | --- |
+| Servers' cores | 11.06, 11.94, 12.13 | 11.59, 12.05, 11.98 |
+| Peak resident MiB | 5,244, 5,842, 5,428 | 5,548, 5,598, 5,691 |
+| Calm p99 of single-row reads, ms | 85.5, 3.84, 3.92 | 3.52, 4.51, 4.54 |
+| Calm p99 of appends, ms | 114, 14.0, 14.1 | 14.1, 15.5, 16.3 |
+| Longest read at the crash, ms | 206, 34, 43 | 51, 41, 42 |
+| Slow reads of 10 million | 2,724,626, 18,396, 24,920 | 17,357, 21,274, 14,224 |
+
+No request failed, and no reply was wrong. In the two undisturbed pairs, the calm p99 was 0.6 ms higher for reads and about 2 ms for appends; two pairs cannot separate that from noise. [Confirmed reads](bug-K25-suspend.md) were off.
