@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** Only a local file knew the import, and it had a time only from the first commit on. A deletion leaves no timestamp that could hide a later write.
 - **Fix:** Before the first write, the checkpoint gets each region's clock, and the table records the run. A region knows the time of its last deletion. A run is refused without its checkpoint, or after a deletion in a region with remaining rows.
 - **Rejected:** [The design](resumed-imports.md) lists the options.
-- **Cost:** One aborted upload for each region and two metastore writes for each bulk import. An unrelated deletion in such a region needs `--overwrite-remaining`. Starting over needs `--start-over`, and a checkpoint of 0.6.0 is refused.
+- **Cost:** One aborted upload for each region and two metastore writes for each bulk import. An unrelated deletion in such a region needs `--overwrite-remaining`. Starting over needs `--start-over`, and a checkpoint of 0.6.0 [needs `--overwrite-remaining`](bug-B3120-earlier-checkpoint-is-refused.md).
 - **Test:** `TestResumeUndoesNoDeletionOfRemainingRow`, `TestImportWithoutItsCheckpointIsRefused`, `TestResumedBulkImportKeepsLaterWrites`, `TestCheckpointOfOtherParserVersionIsRefused`.

@@ -58,7 +58,7 @@ type importPart struct {
 	IsPendingResumed bool `json:"pending_resumed"`
 	// Uploads divide Committed.
 	Uploads []committedUpload `json:"uploads"`
-	// Baselines contain all rows of the part.
+	// Baselines contain all rows of the part that remained when the run began.
 	Baselines []baseline `json:"baselines"`
 }
 
@@ -99,25 +99,18 @@ func (s *stager) openCheckpoint(ctx context.Context, table *client.Table) (*chec
 	if !s.options.ShouldStartOver {
 		if err := s.resumeCheckpoint(ctx, table, opened, clusterID); err != nil {
 			return nil, resumeError{err}
-		} else if opened.isResumed {
+		} else if len(opened.Parts) > 0 {
 			return opened, opened.writeFile()
 		}
 	}
-	opened.RunID, opened.isDirty = rand.Uint64()|1, true
 	parts, err := s.listUploadParts(ctx, table)
 	if err != nil {
 		return nil, err
 	}
-	opened.Parts = make([]importPart, len(parts))
-	err = syncutil.RunEach(ctx, slices.All(parts), maxWorkerCount, func(ctx context.Context, index int, keys client.Range) error {
-		baselines, err := s.readBaselines(ctx, table, keys)
-		for index := range baselines {
-			err = cmp.Or(err, baselines[index].narrowStoredTimestamp(ctx, table))
-		}
-		opened.Parts[index] = importPart{Remaining: keys, Baselines: baselines}
-		return err
-	})
-	if err != nil {
+	for _, keys := range parts {
+		opened.Parts = append(opened.Parts, importPart{Remaining: keys})
+	}
+	if err := s.beginRun(ctx, table, opened); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(os.MkdirAll(s.options.CheckpointDirectory, 0o700), opened.writeFile()); err != nil {
@@ -127,14 +120,31 @@ func (s *stager) openCheckpoint(ctx context.Context, table *client.Table) (*chec
 	return opened, nil
 }
 
+// beginRun gives opened a RunID, and the current baselines of its remaining rows.
+func (s *stager) beginRun(ctx context.Context, table *client.Table, opened *checkpoint) error {
+	opened.RunID, opened.isDirty = rand.Uint64()|1, true
+	return syncutil.RunEach(ctx, slices.All(opened.Parts), maxWorkerCount, func(ctx context.Context, index int, part importPart) error {
+		if part.IsComplete {
+			return nil
+		}
+		baselines, err := s.readBaselines(ctx, table, part.Remaining)
+		for index := range baselines {
+			err = cmp.Or(err, baselines[index].narrowStoredTimestamp(ctx, table))
+		}
+		opened.Parts[index].Baselines = baselines
+		return err
+	})
+}
+
 // loadParts reads the file, and resolves its pending uploads.
 func (c *checkpoint) loadParts(ctx context.Context, table *client.Table) error {
 	content, err := os.ReadFile(c.path)
 	if err := cmp.Or(err, json.Unmarshal(content, c)); err != nil {
 		return fmt.Errorf("read the checkpoint %s: %w", c.path, err)
 	}
-	if c.Version != checkpointVersion || len(c.Parts) == 0 {
-		return fmt.Errorf("the checkpoint %s has version=%d and %d parts, expected version %d and at least one", c.path, c.Version, len(c.Parts), checkpointVersion)
+	if c.Version < checkpointVersionWithoutBaselines || c.Version > checkpointVersion || len(c.Parts) == 0 {
+		return fmt.Errorf("the checkpoint %s has version=%d and %d parts, expected version %d or %d and at least one",
+			c.path, c.Version, len(c.Parts), checkpointVersionWithoutBaselines, checkpointVersion)
 	}
 	for index := range c.Parts {
 		part := &c.Parts[index]

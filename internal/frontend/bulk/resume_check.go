@@ -31,9 +31,14 @@ func (e resumeError) Error() string {
 
 func (e resumeError) Unwrap() error { return e.cause }
 
-// resumeCheckpoint loads the file of saved and sets isResumed, if the staged rows are those of an interrupted
+// resumeCheckpoint loads the file of saved, if the staged rows are those of an interrupted
 // import. It refuses unless the result will be that of an uninterrupted import, followed by the later changes.
 func (s *stager) resumeCheckpoint(ctx context.Context, table *client.Table, saved *checkpoint, clusterID uint64) error {
+	if _, err := os.Stat(saved.path); err != nil {
+		if err := s.renameEarlierCheckpoint(clusterID, saved.path); err != nil {
+			return err
+		}
+	}
 	if _, err := os.Stat(saved.path); err != nil {
 		return cmp.Or(s.checkOtherReleases(clusterID), s.checkIsLatestRun(saved))
 	}
@@ -43,12 +48,15 @@ func (s *stager) resumeCheckpoint(ctx context.Context, table *client.Table, save
 	if err := s.checkIsLatestRun(saved); err != nil {
 		return err
 	}
-	saved.isResumed = true
 	if !s.options.ShouldKeepDeletions {
 		if err := s.checkCommittedRows(ctx, table, saved.Parts); err != nil {
 			return err
 		}
 	}
+	if saved.Version == checkpointVersionWithoutBaselines {
+		return s.migrateCheckpoint(ctx, table, saved)
+	}
+	saved.isResumed = true
 	return syncutil.RunEach(ctx, slices.All(saved.Parts), s.getIngestWorkerCount(), func(ctx context.Context, _ int, part importPart) error {
 		return s.checkRemainingRows(ctx, table, part)
 	})
