@@ -175,6 +175,49 @@ func TestLateMountStopsTheServersAndTrustsNoCopy(t *testing.T) {
 	}
 }
 
+func TestMountDuringTheStartKeepsTheIdentityOfTheDisk(t *testing.T) {
+	for _, isBeforeClaim := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isBeforeClaim=%t", isBeforeClaim), func(t *testing.T) {
+			const name, newName = "server-1", "server-4"
+			var hasLateMount atomic.Bool
+			configure := func(config *server.Config) {
+				config.DataDirectory = mountedPath
+				isLate := hasLateMount.Load()
+				config.WatchDirectory = func(string) func() bool {
+					checkCount := 0
+					return func() bool {
+						checkCount++
+						return isLate && (isBeforeClaim || checkCount > 1)
+					}
+				}
+			}
+			runCluster(t, memcluster.Options{ServerCount: 3, ConfigureServer: configure}, 3, func(t *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				f.KillServer(name)
+				hasLateMount.Store(true)
+				f.SpawnServer(name)
+				require.ErrorContains(t, f.AwaitServer(name), mountedPath+" is on another disk than at the start")
+				if isBeforeClaim {
+					f.SpawnServer(newName)
+					require.Error(t, f.AwaitServer(newName))
+				}
+				for _, fileName := range identityFileNames {
+					_, err := f.Disks[name].OpenReadOnlyFile(mountedPath + fileName)
+					require.NoError(t, err)
+					if isBeforeClaim {
+						_, err := f.Disks[newName].OpenReadOnlyFile(mountedPath + fileName)
+						require.Error(t, err, "a directory without a lock was claimed")
+					}
+				}
+				hasLateMount.Store(false)
+				f.StartServer(name)
+				f.waitUntilHealthy()
+				f.requireRows()
+			})
+		})
+	}
+}
+
 func TestMountThatALaterOneHidesIsMissing(t *testing.T) {
 	const path = "/data/journal/regiondb"
 	root := &procfs.MountInfo{MountID: 1, ParentID: 1, MountPoint: "/", Root: "/"}

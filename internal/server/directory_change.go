@@ -28,13 +28,27 @@ func (s *Server) startDirectoryWatches() {
 	}
 }
 
+func (w directoryWatch) newChangeError() error {
+	return fmt.Errorf("%s is on another disk than at the start, as after a mount: start the server again", w.path)
+}
+
+// checkDirectories fails a start whose claimed ids may not be those of the watched directories.
+func (s *Server) checkDirectories() error {
+	for _, watch := range s.directoryWatches {
+		if watch.hasChanged() {
+			return watch.newChangeError()
+		}
+	}
+	return nil
+}
+
 // watchDirectories stops the server when a directory changes. Its open files would stay in the former one.
 func (s *Server) watchDirectories(ctx context.Context, record *pb.Server) {
 	for clock.Sleep(ctx, directoryCheckInterval) {
 		var causes error
 		for _, watch := range s.directoryWatches {
 			if watch.hasChanged() {
-				causes = errors.Join(fmt.Errorf("%s is on another disk than at the start, as after a mount: start the server again", watch.path),
+				causes = errors.Join(watch.newChangeError(),
 					s.removeCopiedIdentity(watch.path, dataDiskFileName, record.DataDiskId), s.removeCopiedIdentity(watch.path, identityFileName, record.DiskId))
 			}
 		}

@@ -169,6 +169,9 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkDirectories(); err != nil { // A directory that was mounted during that wait is not locked.
+		return nil, err
+	}
 	disks, err := s.claimDirectories(ctx, clusterID)
 	if err != nil {
 		return nil, err
@@ -177,7 +180,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	if err := s.guardHistory(ctx, clusterID); err != nil {
 		return nil, err
 	}
-	if err := s.openLogStore(ctx, disks.journal); err != nil {
+	if err := cmp.Or(s.openLogStore(ctx, disks.journal), s.checkDirectories()); err != nil {
 		return nil, err
 	}
 	record := proto.CloneOf(s.config.Record)

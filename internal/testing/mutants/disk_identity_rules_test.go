@@ -5,8 +5,18 @@ func init() { mutants = append(mutants, diskIdentityMutants...) }
 var diskIdentityMutants = []mutant{
 	{
 		"a late mount stops the server",
-		"server/directory_change.go", "if watch.hasChanged() {", "if false {",
+		"server/directory_change.go", "if watch.hasChanged() {\n\t\t\t\tcauses", "if false {\n\t\t\t\tcauses",
 		"coordinator", "LateMount",
+	},
+	{
+		"a directory that is mounted during the wait for the coordinators is not claimed",
+		"server/start.go", "if err := s.checkDirectories(); err != nil {", "if err := s.checkDirectories(); false {",
+		"coordinator", "MountDuringTheStart",
+	},
+	{
+		"a mount during the claim fails the start",
+		"server/start.go", "s.openLogStore(ctx, disks.journal), s.checkDirectories())", "s.openLogStore(ctx, disks.journal))",
+		"coordinator", "MountDuringTheStart",
 	},
 	{
 		"a late mount of a copy is another disk",
