@@ -45,17 +45,19 @@ type Network struct {
 	config     Config
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// isProbingEveryServer is set during probeEveryServer, and guards nextPassTime.
+	// isProbingEveryServer is set during probeEveryServer.
 	isProbingEveryServer atomic.Bool
-	nextPassTime         time.Time
-	// searchCount and lastFoundRelays belong to searchInTurn.
+	// searchCount, lastFoundRelays and nextSearchTime, which may be nil, belong to searchInTurn.
 	searchCount     atomic.Int64
 	lastFoundRelays atomic.Pointer[[]string]
+	nextSearchTime  atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	links map[string]*link // by address
 	// These are when a search may next try the coordinators as relays, and seek a path to a peer that is only late.
 	nextCoordinatorSearchTime, nextLatePeerSearchTime time.Time
+	// No pass starts before nextPassTime, nor before nextIsolatedPassTime after a search that reached no relay.
+	nextPassTime, nextIsolatedPassTime time.Time
 }
 
 // Start returns a network that maintains its routes until Close.

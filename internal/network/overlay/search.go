@@ -18,8 +18,9 @@ const (
 	maxSampledServerCount = 12
 	// probeEveryServer tries relayBatchSize servers per probeTimeout.
 	relayBatchSize = 128
-	// In a large cluster, a node pauses for failedPassPauseFactor times the duration of a pass that found nothing.
-	failedPassPauseFactor = 10
+	// In a large cluster, a node pauses for failedPassPauseFactor times the duration of a pass that found nothing,
+	// or for isolatedPassPauseFactor times while its searches reach no relay.
+	failedPassPauseFactor, isolatedPassPauseFactor = 10, 50
 	// coordinatorDelay lets a path through servers win, which keeps the
 	// coordinators off the path of writes wherever that is possible.
 	coordinatorDelay = 200 * time.Millisecond
@@ -110,7 +111,7 @@ func (l *link) takeUntriedServers(servers []string) []string {
 func (n *Network) searchInTurn(ctx context.Context, link *link) (relays []string, isFound, isStalled bool) {
 	slotCount, earlierRelays := int64(max(1, maxClusterSearchCount/max(1, len(n.config.ListServers())))), n.lastFoundRelays.Load()
 	for hasTriedRelays := false; ; {
-		if count := n.searchCount.Load(); count < slotCount && n.searchCount.CompareAndSwap(count, count+1) {
+		if count := n.searchCount.Load(); count < slotCount && !n.isSearchPaused() && n.searchCount.CompareAndSwap(count, count+1) {
 			break
 		}
 		if found := n.lastFoundRelays.Load(); found != earlierRelays && !hasTriedRelays && !slices.Contains(*found, link.address) && !n.config.isFenced(link.address) {
@@ -128,6 +129,11 @@ func (n *Network) searchInTurn(ctx context.Context, link *link) (relays []string
 		n.lastFoundRelays.Store(new(relays))
 	}
 	return relays, isFound, true
+}
+
+func (n *Network) isSearchPaused() bool {
+	nextSearchTime := n.nextSearchTime.Load()
+	return nextSearchTime != nil && time.Now().Before(*nextSearchTime)
 }
 
 // searchPaths returns the relays of a shortest path to address. It is a
@@ -156,7 +162,30 @@ func (n *Network) searchPaths(ctx context.Context, address string) (relays []str
 		frontier = slices.Collect(maps.Values(pathsByRelay))
 		unreached = slices.DeleteFunc(unreached, func(relay string) bool { return pathsByRelay[relay] != nil })
 	}
+	// This node is isolated or saturated, so the searches for its other links would fail too, and add to its load.
+	// They continue until a pass has failed, because a pass needs two searches for one link.
+	if !link.hasReachedRelay && n.isPassPaused(link) {
+		n.nextSearchTime.Store(new(time.Now().Add(n.getTurnInterval())))
+	}
 	return nil, false
+}
+
+// isPassPaused reports whether an earlier pass forbids one after the last search for link.
+func (n *Network) isPassPaused(link *link) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return time.Now().Before(n.nextPassTime) || !link.hasReachedRelay && time.Now().Before(n.nextIsolatedPassTime)
+}
+
+// pausePasses follows a pass for link that found nothing in passDuration.
+func (n *Network) pausePasses(link *link, passDuration time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.nextPassTime = time.Now().Add(failedPassPauseFactor * passDuration)
+	if !link.hasReachedRelay {
+		n.nextIsolatedPassTime = time.Now().Add(isolatedPassPauseFactor * passDuration)
+		link.hasProbedEveryServer = false // The pass has shown nothing about the peer.
+	}
 }
 
 // probeEveryServer follows a failed searchPaths, and tries each server as the only relay. Every peer
@@ -172,13 +201,13 @@ func (n *Network) probeEveryServer(ctx context.Context, link *link) (relays []st
 		return nil, false
 	}
 	defer n.isProbingEveryServer.Store(false)
-	nextBatchTime := time.Now()
-	if nextBatchTime.Before(n.nextPassTime) {
+	if n.isPassPaused(link) {
 		return nil, false
 	}
+	nextBatchTime := time.Now()
 	defer func(startTime time.Time) {
 		if !isFound && n.getTurnInterval() > 0 {
-			n.nextPassTime = time.Now().Add(failedPassPauseFactor * time.Since(startTime))
+			n.pausePasses(link, time.Since(startTime))
 		}
 	}(nextBatchTime)
 	for batch := range slices.Chunk(candidates, relayBatchSize) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // observedNetwork counts the dials of the coordinator, and connects to a late address without ever answering.
@@ -95,11 +94,45 @@ func TestLatePeersOfALargeClusterCauseFewSearches(t *testing.T) {
 
 // The searches of an overloaded machine, whose connections fail, are part of its load.
 func TestIsolatedNodeOfALargeClusterComesToRest(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runNodes(t, "a b"+listServerNames(1000), func(t *testing.T, f *fixture) {
 		f.Isolate("a")
-		rate := f.measureDialRate()
-		openbug.RequireCorrect(t, rate < 3, "the node dials %.1f times a second, although one probe of each link would be 1.5", rate)
+		require.Less(t, f.measureDialRate(), 3.0, "one probe of each link would be 1.5 dials a second")
+		// The next 70 s include the end of the pause that failedPassPauseFactor sets.
+		f.dialCount.Store(0)
+		for range 7 {
+			f.stallLinks("a", strings.Fields(listServerNames(30))...)
+		}
+		require.Less(t, int(f.dialCount.Load()), 3*70)
+	})
+}
+
+func TestIsolatedNodeOfALargeClusterRecoversWhenItsLinksHeal(t *testing.T) {
+	runNodes(t, "a b"+listServerNames(1000), func(t *testing.T, f *fixture) {
+		f.Isolate("a")
+		f.measureDialRate()
+		// The longest wait follows a search that has just failed.
+		time.Sleep(time.Until(*f.networks["a"].nextSearchTime.Load()) + probeTimeout + 2*coordinatorDelay)
+		require.True(t, f.networks["a"].isSearchPaused())
+		f.Heal()
+		f.cutLinks("a", "b")
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		direct, err := f.networks["a"].Dial(ctx, "server-0"+port)
+		require.NoError(t, err, "a healed link needs no search")
+		require.NoError(t, direct.Close())
+		f.requireEcho(20 * time.Second)
+	})
+}
+
+func TestDeadPeersOfALargeClusterPauseNoSearch(t *testing.T) {
+	runNodes(t, "a b"+listServerNames(1000), func(t *testing.T, f *fixture) {
+		for range 4 {
+			f.stallLinks("a", "server-0", "server-1", "server-2")
+		}
+		require.True(t, f.networks["a"].isPassPaused(newLink("b"+port)))
+		require.Nil(t, f.networks["a"].nextSearchTime.Load())
+		f.cutLinks("a", "b")
+		f.requireEcho(10 * time.Second)
 	})
 }
 
