@@ -12,6 +12,7 @@ import (
 
 const (
 	eventEnd        = "end"
+	eventStart      = "start"
 	eventMustServe  = "must_serve"
 	eventLacksSpace = "lacks_space"
 	// The detail of eventClockOffset is a name and a duration.
@@ -48,22 +49,32 @@ func ListPeriods(events []history.Event) (periods []history.FaultPeriod) {
 
 // ListBackwardSteps returns the steps that the clock faults in events allow cluster time to take. It steps back to
 // the median of the coordinators' clocks, or to a later clock while one is absent, and only by up to clustertime.MaxStep.
+// It follows a larger forward step only once a majority of the coordinators has restarted.
 func ListBackwardSteps(events []history.Event, coordinatorNames []string) (steps []history.BackwardStep) {
 	offsets := make([]time.Duration, len(coordinatorNames))
 	possibleOffsets, previousTargets := []time.Duration{0}, []time.Duration{0}
+	isRestarted := map[string]bool{}
+	isInReach := func(target time.Duration) bool {
+		return slices.ContainsFunc(possibleOffsets, func(possible time.Duration) bool { return (possible - target).Abs() <= clustertime.MaxStep })
+	}
 	for _, event := range events {
 		name, offset, _ := strings.Cut(event.Detail, " ")
 		index := slices.Index(coordinatorNames, name)
-		if event.Kind != eventClockOffset || index < 0 {
+		switch {
+		case index >= 0 && event.Kind == eventStart:
+			isRestarted[name] = true
+		case index >= 0 && event.Kind == eventClockOffset:
+			offsets[index], _ = time.ParseDuration(offset) // setClockOffset has formatted it.
+		default:
 			continue
 		}
-		offsets[index], _ = time.ParseDuration(offset) // setClockOffset has formatted it.
 		targets := slices.Sorted(slices.Values(offsets))[len(offsets)/2:]
-		highestOffset := max(slices.Max(possibleOffsets), targets[0]) // A restart follows any forward step.
-		possibleOffsets = append(possibleOffsets, highestOffset)
+		highestOffset := slices.Max(possibleOffsets)
+		if targets[0] > highestOffset && (isInReach(targets[0]) || len(isRestarted) > len(offsets)/2) {
+			highestOffset, possibleOffsets = targets[0], append(possibleOffsets, targets[0])
+		}
 		for _, target := range targets {
-			isInReach := slices.ContainsFunc(possibleOffsets, func(possible time.Duration) bool { return (possible - target).Abs() <= clustertime.MaxStep })
-			if isInReach && target < highestOffset && !slices.Contains(previousTargets, target) {
+			if isInReach(target) && target < highestOffset && !slices.Contains(previousTargets, target) {
 				steps, possibleOffsets = append(steps, history.BackwardStep{Time: event.Time, Size: highestOffset - target}), append(possibleOffsets, target)
 			}
 		}

@@ -15,7 +15,7 @@ func (i *Injector) StartStoppedNodes(ctx context.Context) error {
 func (i *Injector) startNodes(ctx context.Context, nodes ...string) error {
 	for _, node := range nodes {
 		delete(i.stopped, node)
-		i.load.RecordEvent("start", node)
+		i.load.RecordEvent(eventStart, node)
 	}
 	return i.cluster.SpawnNode(ctx, nodes...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,6 +149,9 @@ func TestMergeMayBeRefusedOnlyUntilABackwardStepOfTheMedianHasPassed(t *testing.
 		{"merge", []string{"c1 -1m", "c2 -2m"}, 80 * time.Second, false},
 		{"merge", []string{"c1 -16m", "c2 -20h"}, 0, false},
 		{"merge", []string{"c1 -16m", "c2 -20h", "c3 -1m"}, 0, true},
+		{"merge", []string{"c1 20h", "c2 20h", "c1 0s"}, 0, false},
+		{"merge", []string{"c1 20h", "c2 20h", "c1", "c1 0s"}, 0, false},
+		{"merge", []string{"c1 20h", "c2 20h", "c1", "c3", "c1 0s"}, 0, true},
 		{"split", []string{"c1 -1m", "c2 -2m"}, 0, false},
 		{"merge", []string{"c1 -9s", "c2 -2m"}, 0, false},
 		{"merge", []string{"c1 -1m", "s1 -1m", "s2 -1m"}, 0, false},
@@ -157,7 +161,11 @@ func TestMergeMayBeRefusedOnlyUntilABackwardStepOfTheMedianHasPassed(t *testing.
 		synctest.Test(t, func(t *testing.T) {
 			running.recorder.history.StartTime, running.regionActionCtx = time.Now(), t.Context()
 			for _, offset := range testCase.offsets {
-				running.RecordEvent("clock_offset", offset)
+				if strings.Contains(offset, " ") {
+					running.RecordEvent("clock_offset", offset)
+				} else {
+					running.RecordEvent("start", offset)
+				}
 			}
 			time.Sleep(testCase.delay)
 			running.runRegionAction(testCase.action, "row", func(context.Context) error { return refusal })
