@@ -55,4 +55,4 @@ The test then passed 300 other seeds, with 4 and 12 servers at all four loads. B
 
 **Remains:** `TestHotRangeInABusyClusterIsRelieved` fails 5 of 500 unused seeds with four servers, before and after. The first relief leaves 103 to 104%. In the one seed that was traced, the second came after 14 s instead of 12. That is a missed target for speed; its limit is unchanged.
 
-**A gap that a second reader found.** If most coordinators' clocks jump ahead by over 15 minutes and return, the checker accepts refused merges for the rest of the run. Cluster time follows such a jump only across a restart of all coordinators, for which the checker asks no evidence.
+**A gap that a second reader found.** If most coordinators' clocks jumped ahead by over 15 minutes and returned, the checker accepted refused merges for the rest of the run. Cluster time follows such a jump only across a restart, so the checker now requires that most coordinators have restarted before the return.

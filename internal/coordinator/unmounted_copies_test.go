@@ -122,17 +122,40 @@ func TestUnmountedServersReceiveNoRegionAndNoFile(t *testing.T) {
 
 // memfs has no mounts. The test stands in for one by writing the mounted identity files into the running
 // server's directory, and afterwards carrying their absence over to the mounted disk.
+// watchMountCount makes each increase of mountCount a mount over the directories of all running servers.
+func watchMountCount(mountCount *atomic.Int64) func(*server.Config) {
+	return func(config *server.Config) {
+		config.DataDirectory = mountedPath
+		config.WatchDirectory = func(string) func() bool {
+			startCount := mountCount.Load()
+			return func() bool { return mountCount.Load() != startCount }
+		}
+	}
+}
+
+func TestDirectoriesBelowALateMountKeepEveryWrite(t *testing.T) {
+	var mountCount atomic.Int64
+	runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: watchMountCount(&mountCount)}, 4, func(t *testing.T, f *fixture) {
+		names := slices.Sorted(maps.Keys(f.Servers))
+		f.writeFilesAndLog()
+		time.Sleep(time.Second)
+		hidden := f.CopyDisks()
+		mountCount.Add(1)
+		time.Sleep(time.Minute)
+		for _, name := range names {
+			require.ErrorContains(t, f.StopServer(name), mountedPath+" is on another disk than at the start")
+		}
+		f.restartOnDisks(names, hidden)
+		f.waitUntilHealthy()
+		f.requireRows()
+	})
+}
+
 func TestLateMountStopsTheServersAndTrustsNoCopy(t *testing.T) {
 	for _, isCopy := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isCopy=%t", isCopy), func(t *testing.T) {
 			var mountCount atomic.Int64
-			configure := func(config *server.Config) {
-				config.DataDirectory = mountedPath
-				config.WatchDirectory = func(string) func() bool {
-					startCount := mountCount.Load()
-					return func() bool { return mountCount.Load() != startCount }
-				}
-			}
+			configure := watchMountCount(&mountCount)
 			runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: configure}, 4, func(t *testing.T, f *fixture) {
 				names := slices.Sorted(maps.Keys(f.Servers))
 				f.writeRows("on the mounted disks")

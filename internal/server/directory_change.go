@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -15,31 +17,44 @@ const directoryCheckInterval = time.Second
 
 // directoryWatch notices that a path leads to another directory than at the start, as after a late mount.
 type directoryWatch struct {
+	// disk is not a watchedFS.
+	disk       vfs.FS
 	path       string
 	hasChanged func() bool
-}
-
-// startDirectoryWatches follows the locks of the directories, and precedes their use.
-func (s *Server) startDirectoryWatches() {
-	if s.config.WatchDirectory != nil {
-		for _, path := range []string{s.config.DataDirectory, s.config.getJournalDirectory()} {
-			s.directoryWatches = append(s.directoryWatches, directoryWatch{path, s.config.WatchDirectory(path)})
-		}
-	}
 }
 
 func (w directoryWatch) newChangeError() error {
 	return fmt.Errorf("%s is on another disk than at the start, as after a mount: start the server again", w.path)
 }
 
-// checkDirectories fails a start whose claimed ids may not be those of the watched directories.
-func (s *Server) checkDirectories() error {
-	for _, watch := range s.directoryWatches {
+// watchedFS makes no new file durable once a directory has changed. That file would be on another disk than the earlier ones.
+type watchedFS struct {
+	vfs.FS
+	watches []directoryWatch
+}
+
+func (w watchedFS) SyncDirectory(path string) error {
+	return cmp.Or(w.FS.SyncDirectory(path), checkDirectories(w.watches))
+}
+
+func checkDirectories(watches []directoryWatch) error {
+	for _, watch := range watches {
 		if watch.hasChanged() {
 			return watch.newChangeError()
 		}
 	}
 	return nil
+}
+
+// startDirectoryWatches follows the locks of the directories, and precedes their use.
+func (s *Server) startDirectoryWatches() {
+	if s.config.WatchDirectory == nil {
+		return
+	}
+	for _, path := range []string{s.config.DataDirectory, s.config.getJournalDirectory()} {
+		s.directoryWatches = append(s.directoryWatches, directoryWatch{s.config.FS, path, s.config.WatchDirectory(path)})
+	}
+	s.config.FS = watchedFS{s.config.FS, s.directoryWatches}
 }
 
 // watchDirectories stops the server when a directory changes. Its open files would stay in the former one.
@@ -49,7 +64,7 @@ func (s *Server) watchDirectories(ctx context.Context, record *pb.Server) {
 		for _, watch := range s.directoryWatches {
 			if watch.hasChanged() {
 				causes = errors.Join(watch.newChangeError(),
-					s.removeCopiedIdentity(watch.path, dataDiskFileName, record.DataDiskId), s.removeCopiedIdentity(watch.path, identityFileName, record.DiskId))
+					s.removeCopiedIdentity(watch, dataDiskFileName, record.DataDiskId), s.removeCopiedIdentity(watch, identityFileName, record.DiskId))
 			}
 		}
 		if causes != nil {
@@ -61,11 +76,11 @@ func (s *Server) watchDirectories(ctx context.Context, record *pb.Server) {
 
 // removeCopiedIdentity makes a changed directory another disk if it has the id of the former one.
 // It is then a copy, which lacks what this process has written.
-func (s *Server) removeCopiedIdentity(directory, fileName string, claimedID uint64) error {
-	path := filepath.Join(directory, fileName)
-	stored, _ := readIdentity(s.config.FS, path, identity{Version: identityVersion, ClusterID: s.clusterID, ServerName: s.config.Record.Name})
+func (s *Server) removeCopiedIdentity(watch directoryWatch, fileName string, claimedID uint64) error {
+	path := filepath.Join(watch.path, fileName)
+	stored, _ := readIdentity(watch.disk, path, identity{Version: identityVersion, ClusterID: s.clusterID, ServerName: s.config.Record.Name})
 	if stored == nil || stored.ID != claimedID {
 		return nil // The next start judges it.
 	}
-	return errors.Join(s.config.FS.RemoveFile(path), s.config.FS.SyncDirectory(directory))
+	return errors.Join(watch.disk.RemoveFile(path), watch.disk.SyncDirectory(watch.path))
 }

@@ -169,7 +169,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkDirectories(); err != nil { // A directory that was mounted during that wait is not locked.
+	if err := checkDirectories(s.directoryWatches); err != nil { // A directory that was mounted during that wait is not locked.
 		return nil, err
 	}
 	disks, err := s.claimDirectories(ctx, clusterID)
@@ -180,7 +180,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	if err := s.guardHistory(ctx, clusterID); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.openLogStore(ctx, disks.journal), s.checkDirectories()); err != nil {
+	if err := s.openLogStore(ctx, disks.journal); err != nil { // Its sync of the directory repeats that check.
 		return nil, err
 	}
 	record := proto.CloneOf(s.config.Record)

@@ -10,13 +10,13 @@ var diskIdentityMutants = []mutant{
 	},
 	{
 		"a directory that is mounted during the wait for the coordinators is not claimed",
-		"server/start.go", "if err := s.checkDirectories(); err != nil {", "if err := s.checkDirectories(); false {",
+		"server/start.go", "if err := checkDirectories(s.directoryWatches); err != nil {", "if err := checkDirectories(s.directoryWatches); false {",
 		"coordinator", "MountDuringTheStart",
 	},
 	{
-		"a mount during the claim fails the start",
-		"server/start.go", "s.openLogStore(ctx, disks.journal), s.checkDirectories())", "s.openLogStore(ctx, disks.journal))",
-		"coordinator", "MountDuringTheStart",
+		"no file becomes durable after a late mount",
+		"server/directory_change.go", "cmp.Or(w.FS.SyncDirectory(path), checkDirectories(w.watches))", "cmp.Or(w.FS.SyncDirectory(path))",
+		"coordinator", "BelowALateMount",
 	},
 	{
 		"a late mount of a copy is another disk",
