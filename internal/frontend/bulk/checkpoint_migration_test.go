@@ -72,3 +72,17 @@ func TestCheckpointOfVersion2IsRefusedAfterARestore(t *testing.T) {
 		require.Equal(f, []string{"a m:x=old"}, f.formatRows(table))
 	})
 }
+
+func TestImportThatStartsOverRemovesTheCheckpointOfVersion2(t *testing.T) {
+	for _, isBulk := range []bool{true, false} {
+		runAfterPartialImport(t, "", func(f fixture, table *client.Table, options ImportOptions) {
+			f.replaceByVersion2(table, options)
+			options.IsBulk, options.ShouldStartOver = isBulk, isBulk
+			_, err := importText(f.Context(), table, options, resumedInput)
+			require.NoError(f, err)
+			entries, err := os.ReadDir(options.CheckpointDirectory)
+			require.NoError(f, err)
+			require.Empty(f, entries)
+		})
+	}
+}

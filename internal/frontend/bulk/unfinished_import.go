@@ -67,6 +67,9 @@ func (s *stager) finishImport(ctx context.Context, table *client.Table, runID ui
 		return err
 	}
 	path := s.getCheckpointPath(clusterID)
+	if err := s.renameEarlierCheckpoint(clusterID, path); err != nil { // A run that started over has not read it.
+		return err
+	}
 	if _, err := os.Stat(path); err == nil {
 		return os.Remove(path)
 	}
