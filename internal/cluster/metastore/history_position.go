@@ -10,10 +10,10 @@ import (
 const positionMarkKey = "cluster/position-mark"
 
 // CheckPosition returns a new position, and whether the history has passed through earlier. Unlike
-// a HistoryGuard, it accepts no unknown epoch after a forced start: a copy of the disks can be started so too.
+// a HistoryGuard, it accepts no loss after a forced start: a copy of the disks can be started so too.
 func (s *Store) CheckPosition(ctx context.Context, earlier Position) (current Position, isInHistory bool, _ error) {
 	result, err := CommitTxn(ctx, s.kv, &Txn{
-		Puts: []*Entry{NewPut(positionMarkKey, &pb.Empty{})}, Reads: []string{epochKey, FormatKey(endedEpochPrefix, earlier.EpochID), forcedStartKey},
+		Puts: []*Entry{NewPut(positionMarkKey, &pb.Empty{})}, Reads: []string{epochKey, FormatKey(endedEpochPrefix, earlier.EpochID)},
 	})
 	if err != nil {
 		return current, false, err
@@ -22,6 +22,6 @@ func (s *Store) CheckPosition(ctx context.Context, earlier Position) (current Po
 	if result.Entries[0].Revision != 0 {
 		err = DecodeValue(result.Entries[0], epoch)
 	}
-	isInHistory = earlier.EpochID == epoch.Value || (endRevision != 0 && earlier.Revision < max(endRevision, result.Entries[2].Revision))
+	isInHistory = earlier.EpochID == epoch.Value || earlier.Revision < endRevision
 	return Position{epoch.Value, result.Revision}, isInHistory || earlier.Revision == 0, err
 }

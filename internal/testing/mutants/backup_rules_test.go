@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, backupMutants...) }
 
 var backupMutants = []mutant{
 	{
+		"backup: the revisions that a forced start skips belong to no earlier epoch",
+		"cluster/metastore/etcd/forced_seed.go", "errors.Join(err, metastore.NewStore(closed).StartEpoch(ctx))", "errors.Join(err)",
+		"cluster/metastore/etcd", "ForcedStartOfACopy",
+	},
+	{
 		"backup: a copy of a cluster's disks does not continue its backups",
 		"cluster/metastore/history_position.go", "isInHistory || earlier.Revision == 0", "isInHistory || earlier.Revision >= 0",
 		"frontend/backup", "ObjectsFromCopyOfTheDisks",

@@ -73,6 +73,7 @@ func (d disk) applyForcedStart(database backend.Backend, source verifiedLog, kin
 			err = errors.Join(err, txnErr)
 		}
 	}
+	err = errors.Join(err, metastore.NewStore(closed).StartEpoch(ctx)) // The skipped revisions belong to no earlier epoch.
 	revision := computeForcedRevision(closed.store.Rev(), time.Now())
 	if err := errors.Join(err, closed.store.Close()); err != nil {
 		return err

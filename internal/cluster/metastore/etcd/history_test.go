@@ -88,3 +88,20 @@ func TestGuardAcceptsTheLossOfAForcedStart(t *testing.T) {
 	_, err = c.verifyPosition(lost)
 	require.NoError(t, err)
 }
+
+func TestForcedStartOfACopyLacksTheLaterPositionsOfItsEpoch(t *testing.T) {
+	c := startCluster(t, 3)
+	checkPosition := func(earlier metastore.Position) (metastore.Position, bool) {
+		current, isInHistory, err := metastore.NewStore(c.nodes[0]).CheckPosition(c.getContext(), earlier)
+		require.NoError(t, err)
+		return current, isInHistory
+	}
+	kept, _ := checkPosition(metastore.Position{})
+	c.writeKeys(0, 1)
+	c.stopNodes(0, 1, 2)
+	c.acceptLossOfTwoDisks()
+	_, isInHistory := checkPosition(kept)
+	require.True(t, isInHistory)
+	_, isInHistory = checkPosition(metastore.Position{EpochID: kept.EpochID, Revision: kept.Revision + 100})
+	require.False(t, isInHistory)
+}
