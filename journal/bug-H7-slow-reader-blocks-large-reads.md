@@ -1,6 +1,6 @@
 # H7: One slow reader of a large value blocked all large reads
 
-Status: fixed, but for [dozens of slow readers](bug-H2972-many-slow-readers-delay-large-reads.md).
+Status: fixed. [Dozens of slow readers](bug-H2972-many-slow-readers-delay-large-reads.md) needed a further fix.
 
 - **Found by:** independent model tester, stress.
 - **Symptom:** While one client received 16 MB at 200 KiB/s, another's scan of a 5 MB row failed after 40 s.

@@ -31,7 +31,7 @@ var largeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Responder, method readMethod) {
 	r := readerPool.Get().(*reader)
 	defer readerPool.Put(r)
-	r.server, r.from, r.memory = s, from, s.config.Budget.Work.NewReservation()
+	r.server, r.from, r.memory = s, from, responder.NewReplyReservation()
 	err := r.memory.Run(from.ctx, memoryTimeout, func() error {
 		if err := r.waitForCaller(responder); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -117,7 +118,7 @@ func (p *Pool) GetCounters() Counters {
 		class.mutex.Lock()
 		counters.ReservedBytes += uint64(class.reservedBytes)
 		counters.PeakBytes += uint64(class.peakBytes)
-		counters.WaiterCount += uint64(class.countWaitersLocked())
+		counters.WaiterCount += uint64(class.countWaitersLocked() + len(class.lowPriorityWaiters))
 		class.mutex.Unlock()
 	}
 	return counters
@@ -157,6 +158,8 @@ type sizeClass struct {
 	// next is nil, or has left waiters and is the next to get memory.
 	waiters Queue
 	next    *Waiter
+	// lowPriorityWaiters get memory in arrival order, while next is nil.
+	lowPriorityWaiters []*Waiter
 }
 
 func (c *sizeClass) countWaitersLocked() int {
@@ -204,28 +207,46 @@ func (c *sizeClass) grantWaitersLocked() {
 		if c.next == nil {
 			c.next = c.waiters.admitWaiter()
 		}
-		if c.next == nil || !c.hasRoom(0, c.next.byteCount) {
+		waiter := c.next
+		if waiter == nil && len(c.lowPriorityWaiters) > 0 {
+			waiter = c.lowPriorityWaiters[0]
+		}
+		if waiter == nil || !c.hasRoom(0, waiter.byteCount) {
 			return
 		}
-		c.addBytesLocked(c.next.byteCount)
-		close(c.next.granted)
+		c.addBytesLocked(waiter.byteCount)
+		close(waiter.granted)
+		if c.next == nil {
+			c.lowPriorityWaiters = slices.Delete(c.lowPriorityWaiters, 0, 1)
+		}
 		c.next = nil
 	}
 }
 
 // waitForBytes reports false if ctx has ended, the class has too many waiters, or the request cannot meet terms.
-func (c *sizeClass) waitForBytes(ctx context.Context, byteCount int, terms Terms) bool {
+func (c *sizeClass) waitForBytes(ctx context.Context, byteCount int, terms Terms, hasLowPriority bool) bool {
 	c.mutex.Lock()
-	if c.countWaitersLocked() > c.capacityBytes/bytesPerWaiter && !terms.HasBegun {
+	waiterCount := c.countWaitersLocked()
+	if hasLowPriority {
+		waiterCount += len(c.lowPriorityWaiters)
+	}
+	if waiterCount > c.capacityBytes/bytesPerWaiter && !terms.HasBegun {
 		c.mutex.Unlock()
 		return false
 	}
-	waiter := c.waiters.AddWaiter(terms, terms.Timeout > 0 && byteCount > freeBytes) // Single rows take turns with bulk work.
+	var waiter *Waiter
+	if hasLowPriority {
+		waiter = new(Waiter)
+		c.lowPriorityWaiters = append(c.lowPriorityWaiters, waiter)
+	} else {
+		waiter = c.waiters.AddWaiter(terms, terms.Timeout > 0 && byteCount > freeBytes) // Single rows take turns with bulk work.
+	}
 	waiter.byteCount, waiter.granted = byteCount, make(chan struct{})
 	c.grantWaitersLocked()
 	c.mutex.Unlock()
 	select {
-	case <-waiter.Decided:
+	case <-waiter.granted:
+	case <-waiter.Decided: // It is nil with hasLowPriority.
 		if waiter.Err == nil {
 			select {
 			case <-waiter.granted:
@@ -240,7 +261,9 @@ func (c *sizeClass) waitForBytes(ctx context.Context, byteCount int, terms Terms
 	case <-waiter.granted:
 		return true
 	default:
-		if c.waiters.RemoveWaiter(waiter); c.next == waiter {
+		if hasLowPriority {
+			c.lowPriorityWaiters = slices.DeleteFunc(c.lowPriorityWaiters, func(other *Waiter) bool { return other == waiter })
+		} else if c.waiters.RemoveWaiter(waiter); c.next == waiter {
 			c.next = nil
 		}
 		c.grantWaitersLocked()

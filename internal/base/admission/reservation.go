@@ -24,8 +24,9 @@ type Reservation struct {
 	// extension is nil, or the class that permits an allowance to grow to MaxSmallBytes.
 	extension *sizeClass
 	// hasBegun is set once the reservation has held more than freeBytes.
-	hasBegun bool
-	ctx      context.Context // set during Run
+	hasBegun          bool
+	isPriorityLowered bool
+	ctx               context.Context // set during Run
 }
 
 // NewReservation returns an empty reservation.
@@ -72,6 +73,8 @@ func (r *Reservation) tryGrowInClass(class *sizeClass, byteCount int) bool {
 	heldInClass := 0
 	if class == r.class {
 		heldInClass = r.heldBytes
+	} else if r.hasLowPriority(byteCount) && class.hasWaiters() {
+		return false
 	}
 	if !class.tryGrow(heldInClass, byteCount) {
 		return false
@@ -172,7 +175,7 @@ func (r *Reservation) waitForClass(ctx context.Context, class *sizeClass, byteCo
 func (r *Reservation) waitWithTerms(ctx context.Context, class *sizeClass, byteCount int, timeout time.Duration, terms Terms) error {
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if !class.waitForBytes(waitContext, byteCount, terms) {
+	if !class.waitForBytes(waitContext, byteCount, terms, r.hasLowPriority(byteCount)) {
 		return cmp.Or(ctx.Err(), r.pool.refuseBytes(byteCount))
 	}
 	r.class, r.heldBytes = class, byteCount

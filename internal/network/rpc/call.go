@@ -44,8 +44,10 @@ func (c *Call) GetIdentity() transport.Identity { return c.conn.identity }
 func (c *Call) GetMethod() Method { return c.method }
 
 // GetHost returns the caller's address without its port.
-func (c *Call) GetHost() string {
-	host, _, _ := net.SplitHostPort(c.conn.writer.conn.RemoteAddr().String())
+func (c *Call) GetHost() string { return getRemoteHost(c.conn.writer.conn) }
+
+func getRemoteHost(conn net.Conn) string {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 	return host
 }
 
@@ -204,6 +206,15 @@ func (r Responder) IsCongested() bool { return r.conn.writer.unwrittenBytes.Load
 // WaitWhileCongested returns at the latest when ctx ends.
 func (r Responder) WaitWhileCongested(ctx context.Context) {
 	r.conn.writer.waitForBacklog(&r.conn.writer.unwrittenBytes, congestionBytes, ctx.Done())
+}
+
+// NewReplyReservation returns an empty reservation for ReplyReserved, which has a low priority if the caller's host is slow.
+func (r Responder) NewReplyReservation() admission.Reservation {
+	memory := r.conn.server.budget.Work.NewReservation()
+	if r.conn.server.slowHosts.containsPeer(r.conn.writer.conn) {
+		memory.LowerPriority()
+	}
+	return memory
 }
 
 // ReplyReserved is Reply with memory for the copy, which it holds until the copy is written.

@@ -40,6 +40,7 @@ type Server struct {
 	getNode         func() Node
 	spillSpace      *spillSpace    // set by EnableSpilling
 	scheduler       *fairScheduler // nil unless the server is fair
+	slowHosts       slowHostSet
 	// RequireAuthorization sets checkIdentity and authorize.
 	checkIdentity func(transport.Identity) error
 	authorize     func(*Call) error

@@ -77,7 +77,7 @@ type serverConn struct {
 func (s *Server) serveConnection(conn net.Conn) {
 	s.budget.ChargeConnection(connectionBytes)
 	ctx, cancel := context.WithCancel(s.ctx)
-	c := &serverConn{server: s, cancel: cancel, writer: frameWriter{hasStallTimeout: true, spillSpace: s.spillSpace}, memory: s.budget.Requests.NewReservation()}
+	c := &serverConn{server: s, cancel: cancel, writer: frameWriter{hasStallTimeout: true, spillSpace: s.spillSpace, slowHosts: &s.slowHosts}, memory: s.budget.Requests.NewReservation()}
 	closeConnection := func() {
 		c.hasEnded.Store(true)
 		_ = conn.Close()

@@ -24,16 +24,20 @@ func (w *frameWriter) spillOrRefuseReplies(batch *buffer, offset int, state *bac
 	if duration <= slowBacklogDuration || float64(w.unwrittenBytes.Load()) < float64(state.writtenBytes)/duration.Seconds()*slowBacklogDuration.Seconds() {
 		return nil
 	}
-	return w.refuseAwaitedReplies(batch)
+	hasRefused, err := w.refuseAwaitedReplies(batch)
+	if hasRefused {
+		w.slowHosts.addPeer(w.conn)
+	}
+	return err
 }
 
 func (b *buffer) holdsAwaitedMemory() bool { return b.endsReply && b.reservations[0].HasWaiters() }
 
 // refuseAwaitedReplies replaces each reply whose memory has waiters by errSlowReply, or fails if one has begun.
 // A reply in the reserve has no waiters, so some slow connections always finish.
-func (w *frameWriter) refuseAwaitedReplies(batch *buffer) (err error) {
+func (w *frameWriter) refuseAwaitedReplies(batch *buffer) (hasRefused bool, err error) {
 	if batch.holdsAwaitedMemory() {
-		return errSlowLink
+		return true, errSlowLink
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -45,6 +49,7 @@ func (w *frameWriter) refuseAwaitedReplies(batch *buffer) (err error) {
 			last = last.next
 		}
 		rest, isAwaited := last.next, last.holdsAwaitedMemory()
+		hasRefused = hasRefused || isAwaited
 		if last.next = nil; isAwaited && first.startsReply {
 			code, payload := encodeError(errSlowReply)
 			w.appendFrameLocked(header{callID: decodeHeader(first.data).callID, kind: uint8(code)}, payload, false)
@@ -57,5 +62,5 @@ func (w *frameWriter) refuseAwaitedReplies(batch *buffer) (err error) {
 		}
 		first = rest
 	}
-	return err
+	return hasRefused, err
 }

@@ -29,6 +29,7 @@ const spillLimitBytes, spilledPayloadBytes = 1 << 30, 3 << 20
 type spillFixture struct {
 	server                   *Server
 	client                   *Client
+	fabric                   *memnet.Fabric
 	payload                  []byte
 	isDiskFull, corruptsRead atomic.Bool
 }
@@ -71,7 +72,7 @@ func runWithSpilling(t *testing.T, test func(t *testing.T, f *spillFixture)) {
 		})
 		listener := openListener(t, fabric.GetHost("server"), ":1")
 		f.server.Serve(listener)
-		f.client = newTestClient(t, fabric.GetHost("client"), listener)
+		f.client, f.fabric = newTestClient(t, fabric.GetHost("client"), listener), fabric
 		test(t, f)
 		f.server.Close()
 		synctest.Wait()

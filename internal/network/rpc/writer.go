@@ -35,6 +35,8 @@ type frameWriter struct {
 	hasStallTimeout bool
 	// spillSpace is nil, or takes the slow replies that their reserve cannot.
 	spillSpace *spillSpace
+	// slowHosts is set if spillSpace is.
+	slowHosts *slowHostSet
 	// slowWriteCount is nil, or that of Progress.
 	slowWriteCount *atomic.Uint64
 	// lastSlowTime is when the connection was last slow. It belongs to the write in progress.
@@ -248,10 +250,10 @@ func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 }
 
 // spillReplies moves the queue to nextSpill, after the end of batch from offset on if no chunk is
-// spilled. It truncates batch accordingly. After an error, all frames are still in memory.
+// spilled. It truncates batch accordingly, or empties it if it ends a large reply. After an error, all frames are still in memory.
 func (w *frameWriter) spillReplies(batch *buffer, offset int, state *backlog) error {
 	spill := &state.nextSpill
-	if len(state.spill.chunks)+len(spill.chunks) > 0 {
+	if len(state.spill.chunks)+len(spill.chunks) > 0 || offset > len(batch.data) {
 		offset = len(batch.data)
 	}
 	w.mutex.Lock()
@@ -271,7 +273,11 @@ func (w *frameWriter) spillReplies(batch *buffer, offset int, state *backlog) er
 	switch {
 	case err == nil:
 		w.unwrittenBytes.Add(int64(byteCount - (len(batch.data) - offset))) // The loop below subtracts these.
-		batch.data = batch.data[:offset]
+		if batch.data = batch.data[:offset]; batch.endsReply {
+			released := acquireBuffer(0)
+			*batch, *released = *released, *batch
+			w.releaseBuffer(released)
+		}
 	case first != nil && !w.isClosed:
 		last.next, w.first, w.last = w.first, first, cmp.Or(w.last, last)
 		return err
@@ -318,34 +324,42 @@ func (w *frameWriter) moveSlowReplies(batch *buffer, backlogDuration time.Durati
 // writeBytes writes batch from offset on. It calls Write even for empty data, as
 // transport.NonBlockingWriter requires.
 func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) error {
-	data, writeBytes, remainingTime := batch.data[offset:], minProgressBytes, stallTimeout
+	writeBytes, remainingTime := minProgressBytes, stallTimeout
+	var stepCopy *buffer
+	if batch.endsReply && w.spillSpace != nil { // spillReplies may release batch.data during a Write.
+		stepCopy = acquireBuffer(progressStepBytes)
+		defer stepCopy.returnToPool()
+	}
 	if w.hasStallTimeout {
 		writeBytes = progressStepBytes
 		defer func() { _ = w.conn.SetWriteDeadline(time.Time{}) }() // The next Write reports a failure.
 	}
 	for {
-		start := time.Now()
 		if w.hasStallTimeout {
-			if !w.moveSlowReplies(batch, start.Sub(state.startTime)) && w.spillSpace != nil {
-				offset = len(batch.data) - len(data)
-				if err := w.spillOrRefuseReplies(batch, offset, state); err != nil {
-					return err
-				}
-				data = batch.data[offset:]
+			if err := w.freeSizeClasses(batch, offset, state); err != nil {
+				return err
 			}
-			start = time.Now()
-			_ = w.conn.SetWriteDeadline(start.Add(remainingTime)) // Write reports a failure
 		}
-		writtenBytes, err := w.conn.Write(data[:min(len(data), writeBytes)])
+		start, data := time.Now(), batch.data[min(len(batch.data), offset):min(len(batch.data), offset+writeBytes)]
+		if stepCopy != nil {
+			data = append(stepCopy.data, data...)
+		}
+		stopFreeing := func() error { return nil }
+		if w.hasStallTimeout {
+			_ = w.conn.SetWriteDeadline(start.Add(remainingTime)) // Write reports a failure
+			stopFreeing = w.startFreeingSizeClasses(batch, offset+len(data), state)
+		}
+		writtenBytes, err := w.conn.Write(data)
+		duration := time.Since(start)
+		err = cmp.Or(stopFreeing(), err)
 		state.writtenBytes += int64(writtenBytes)
-		remainingTime = extendStallTimeout(remainingTime-time.Since(start), writtenBytes)
-		if err == nil && w.slowWriteCount != nil && writtenBytes == minProgressBytes && time.Since(start) > slowWriteDuration {
+		remainingTime = extendStallTimeout(remainingTime-duration, writtenBytes)
+		if err == nil && w.slowWriteCount != nil && writtenBytes == minProgressBytes && duration > slowWriteDuration {
 			w.slowWriteCount.Add(1)
 		}
-		if err != nil || writtenBytes == len(data) {
+		if offset += writtenBytes; err != nil || offset >= len(batch.data) {
 			return err
 		}
-		data = data[writtenBytes:]
 	}
 }
 
