@@ -84,8 +84,10 @@ func convertToLower(character rune) rune {
 	return character
 }
 
-func truncateName(name string) string {
-	return strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], "")
+// requireShortName refuses a name that PostgreSQL would truncate. Stored names can be longer, so it might then be another's.
+func requireShortName(name string) string {
+	refuseIf(len(name) > maxNameBytes, "a name of more than 63 bytes")
+	return name
 }
 
 // skipSpace removes white space and the comments that end with their line.
@@ -147,7 +149,7 @@ func (s *scanner) readToken() token {
 		return s.readQuoted(false, true)
 	case isLetter(first):
 		word := s.readWhile(func(character rune) bool { return isLetter(character) || isDigit(character) || character == '$' })
-		return token{wordToken, truncateName(strings.Map(convertToLower, word))}
+		return token{wordToken, requireShortName(strings.Map(convertToLower, word))}
 	case isDigit(first) || first == '.' && isDigit(second):
 		return s.readNumber()
 	case first == '$' && isDigit(second):
@@ -234,7 +236,7 @@ func (s *scanner) readQuoted(hasBackslashEscapes, hasUnicodeEscapes bool) token 
 	if value.Text.Parse(nil, text); quote == "'" {
 		return token{stringToken, text}
 	}
-	return token{quotedNameToken, truncateName(text)}
+	return token{quotedNameToken, requireShortName(text)}
 }
 
 func decodeBackslashEscape(escape string) string {

@@ -91,3 +91,5 @@ SELECT 0x10
 SELECT 1 FROM meters WINDOW w AS (ORDER BY count(*))
 SELECT coalesce(1.5, 2::real)
 SELECT 1::real UNION SELECT 2
+SELECT 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa
+SELECT 1 AS "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa"
