@@ -277,9 +277,7 @@ func (r *csvReader) parseFields(record []string) error {
 		// Release 0.6.0 exports a binary double whose first byte is @ with the escape of a formula.
 		unescaped, isStoredBinary := unescapeField(text), r.mapper.isStoredForm && r.mapper.typedColumns[index] != nil
 		r.fields[index] = field{text: unescaped, isPresent: text != "", isEscaped: unescaped != text && (text[1] == '"' || isStoredBinary && text[1] == '@'), isNumber: isNumber}
-		if content, isEncoded := decodeBytea(text); isEncoded && fieldType == schema.TypeBytea {
-			r.fields[index].text, r.fields[index].isEscaped = content, true
-		}
+		r.fields[index].decodeBytea(text, fieldType)
 	}
 	return nil
 }

@@ -89,5 +89,8 @@ func (r *jsonReader) convertLine(line *jsonLine) (client.Row, error) {
 			return client.Row{}, err
 		}
 	}
+	for index := range line.fields {
+		line.fields[index].decodeBytea(line.fields[index].text, r.mapper.fieldTypes[index])
+	}
 	return r.mapper.buildUnorderedRow(line.fields, r.lineNumber)
 }

@@ -19,7 +19,7 @@ import (
 type field struct {
 	text      string
 	isPresent bool
-	// isEscaped is set if a CSV field gave the bytes of text as an export does.
+	// isEscaped is set if a field gave the bytes of text as an export does.
 	isEscaped bool
 	// isNumber is set if text is known to have a decimal point, and no thousands separator.
 	isNumber bool

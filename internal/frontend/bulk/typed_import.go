@@ -66,14 +66,13 @@ func (m *recordMapper) findCellIndex(family, qualifier []byte) int {
 	return -1
 }
 
-// decodeBytea reads \x and hexadecimal digits, as PostgreSQL and the sql command write a bytea.
-func decodeBytea(text string) (content string, isEncoded bool) {
-	digits, hasPrefix := strings.CutPrefix(text, `\x`)
-	if !hasPrefix {
-		return "", false
+// decodeBytea replaces the content of f if text has \x and hexadecimal digits, as PostgreSQL and the sql command write a bytea.
+func (f *field) decodeBytea(text string, fieldType schema.Type) {
+	if digits, hasPrefix := strings.CutPrefix(text, `\x`); hasPrefix && fieldType == schema.TypeBytea {
+		if decoded, err := hex.DecodeString(digits); err == nil {
+			f.text, f.isEscaped = string(decoded), true
+		}
 	}
-	decoded, err := hex.DecodeString(digits)
-	return string(decoded), err == nil
 }
 
 // trimZeroFraction returns 12 for 12.0, as pandas and Spark write integers. It keeps 12.000 if that may be thousands.

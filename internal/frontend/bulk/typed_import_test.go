@@ -66,6 +66,7 @@ func TestKeyOfTypedInput(t *testing.T) {
 			{"{site}-{meter}", sites, "a,b,total\nnorth-east,A7,1", ImportOptions{KeyTemplate: "{a}-{b}"}, "error: has the separator"},
 			{"{site}-{meter}", sites, "site,b,total\nnorth-east,7,1", ImportOptions{KeyTemplate: "{site}-A{b}"}, "error: has the separator"},
 			{"{id}", "id bytea, x text", "a,x\n\\x4142,1", ImportOptions{KeyTemplate: "a"}, "AB m:x=1"},
+			{"{id}", "id bytea, x bytea, y text", `{"id":"\\x4142","x":"\\x43","y":"\\x"}`, ImportOptions{}, `AB m:x=C m:y=\x`},
 			{"s/{key}", "key text, value text", "key,m:value\ns/a,1", ImportOptions{}, "s/a m:value=1"},
 			{"s/{key}", "key text, value text", "key,value\na,1", ImportOptions{}, "s/a m:value=1"},
 			{"{key}#{time:unix}", "key text, time timestamptz, value text", "key,m:value\na#1700000000,1", ImportOptions{}, "a#1700000000 m:value=1"},

@@ -112,10 +112,11 @@ func NewParser(options Options) (*Parser, error) {
 	default:
 		hasLiteralUTC, zoneErr := checkLiteralZone(format, location)
 		parser.pattern, err = compilePattern(format)
-		if err := cmp.Or(err, zoneErr); err != nil {
+		isUTC, offsetErr := checkLiteralOffset(parser.pattern, hasLiteralUTC, location)
+		if err := cmp.Or(err, zoneErr, offsetErr, checkDateOrder(parser.pattern, dateOrder)); err != nil {
 			return nil, fmt.Errorf("--time-format is %q, %w", format, err)
 		}
-		parser.layouts = []timeLayout{{format, hasLiteralUTC}}
+		parser.layouts = []timeLayout{{format, isUTC}}
 	}
 	return parser, nil
 }

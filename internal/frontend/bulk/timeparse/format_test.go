@@ -1,0 +1,47 @@
+package timeparse
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLiteralOffsetIsAppliedOrRefused(t *testing.T) {
+	for _, testCase := range []struct{ format, zone, text, expectedTime, expectedError string }{
+		{"%F %R UTC+1", "UTC+1", "2024-07-05 14:30 UTC+1", "13:30", ""},
+		{"%F %R GMT-5", "UTC-5", "2024-07-05 14:30 GMT-5", "19:30", ""},
+		{"%F %R (UTC+05:30)", "UTC+5:30", "2024-07-05 14:30 (UTC+05:30)", "09:00", ""},
+		{"%F %H:00-0330", "UTC-3:30", "2024-07-05 14:00-0330", "17:30", ""},
+		{"%F %R UTC+0", "", "2024-07-05 14:30 UTC+0", "14:30", ""},
+		{"%F %R UTC+00:00", "Europe/Berlin", "2024-07-05 14:30 UTC+00:00", "14:30", ""},
+		{"%F %R UTC", "Europe/Berlin", "2024-07-05 14:30 UTC", "14:30", ""},
+		{"%F-%H-%M-00", "Europe/Berlin", "2024-07-05-14-30-00", "12:30", ""},
+		{"%F %R UTC+1", "", "", "", "expected --time-zone UTC+1:00 "},
+		{"%F %R GMT-5", "UTC+5", "", "", "expected --time-zone UTC-5:00 "},
+		{"%F %R UTC−5", "UTC", "", "", "expected --time-zone UTC-5:00 "},
+		{"%FT%T+01:00", "Europe/Berlin", "", "", "expected --time-zone UTC+01:00 "},
+		{"%FT%T-05", "America/New_York", "", "", "expected --time-zone UTC-05:00 "},
+		{"%Y%m%d%H%M-0500", "UTC", "", "", "expected --time-zone UTC-05:00 "},
+		{"%F %R %Z+1", "UTC+1", "", "", "neither %Z nor %z"},
+	} {
+		parser, err := NewParser(Options{Format: testCase.format, TimeZone: testCase.zone})
+		if testCase.expectedError != "" {
+			require.ErrorContains(t, err, testCase.expectedError, testCase.format)
+			continue
+		}
+		require.NoError(t, err, testCase.format)
+		parsed, err := parser.ParseTime(testCase.text)
+		require.NoError(t, err, testCase.format)
+		require.Equal(t, "2024-07-05 "+testCase.expectedTime+":00", parsed.Earlier.UTC().Format(time.DateTime), testCase.format)
+	}
+}
+
+func TestDateOrderMustAgreeWithTheFormat(t *testing.T) {
+	for format, expectedOrders := range map[string][2]bool{"%x %R": {false, true}, "%d.%m.%Y": {true, false}, "%F": {true, true}, "%b %d %Y": {true, true}} {
+		for index, dateOrder := range []string{DayFirst, MonthFirst} {
+			_, err := NewParser(Options{Format: format, DateOrder: dateOrder})
+			require.Equal(t, expectedOrders[index], err == nil, "%s %s: %v", format, dateOrder, err)
+		}
+	}
+}
