@@ -1,6 +1,6 @@
 # H2201: with one slow disk, or slow links, a majority of the coordinators elects no leader, and no failover runs
 
-Status: fixed. From half a second a sync, a failover can still exceed 30 s ([H2930](bug-H2930-slow-voter-delays-many-regions.md)).
+Status: fixed. [H2930](bug-H2930-slow-voter-delays-many-regions.md) and [H3110](bug-H3110-slow-disks-delay-restart.md) have what remained.
 
 - **Found by:** a model that tested 0.6.0.
 - **Symptom:** A follower's disk took 0.5 or 0.8 s for a cache flush, and the leader crashed; or the coordinators had a round trip of 400 ms. No failover ran while that lasted. `status` was `healthy` before the crash, and afterwards asked to reconnect coordinators that answered.

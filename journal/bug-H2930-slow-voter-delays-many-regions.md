@@ -1,9 +1,22 @@
-# H2930: when a failover needs a coordinator whose sync takes over half a second, it can take a minute
+# H2930: a failover that needed a coordinator with syncs of 750 ms took up to a minute
 
-Status: open. It is the remainder of [H2201](bug-H2201-slow-coordinator-disk-stops-failover.md), with which no failover ran at all.
+Status: fixed. Restarts on slow disks, and still slower voters, are [H3110](bug-H3110-slow-disks-delay-restart.md).
 
-- **Found by:** a model that tried to break the fix of H2201.
-- **Symptom:** A follower's disk takes 750 ms for a flush, and the leader and a server with 100 regions crash. The regions served after 38 to 71 s. With one flush of a region a second, a single region took 23 to 52 s. At 400 to 500 ms, every run took at most 26 s. If every coordinator's disk is slow, their restart took 30 s at 150 ms and 90 s at 400 ms.
-- **Cause:** Each commit and each read waits for the slow voter's log, which takes two or three flushes. The reassignment needs about ten in sequence. The new owners then opened regions without standbys in waves 4 s apart, which was not traced. A restart needs about 70 flushes for its seed alone.
-- **Attempt:** [Fewer syncs and steps](slow-coordinators.md#the-election-timeout) brought one region in an idle cluster to 12 to 23 s. A leader now raises its election timeout before a slow commit deposes it: with all three disks at 750 ms, a silent server's region served after 13 to 14 s in three runs, against 4 to 43 s. `status` names a disk from 0.5 s. Batching the metastore calls of those opens was not tried.
-- **Test:** The script `failover/slow-voter-delays-many-regions`, which is expected to fail.
+- **Found by:** a model that tried to break the fix of [H2201](bug-H2201-slow-coordinator-disk-stops-failover.md).
+- **Symptom:** A follower's disk takes 750 ms for a flush, and the leader and a server with 100 regions crash. The regions served after 38 to 71 s, and opened in waves.
+- **Cause:** The successors had loaded the regions when the plan was announced, but discarded them after 5 s. The confirmation of the expiry took 5 to 12 s. The first load had also consumed the standbys. So each successor read the manifests, and replayed 32 regions at a time, and each such wave read the log's state again. A read took 2 to 19 s.
+- **Fix:** A successor keeps a loaded region for up to 30 s, while the catalog shows no new owner. A batch of replays reads the state of a complete log once.
+
+| Change | Seconds until every region served |
+| --- | --- |
+| None | 42 |
+| One read of the state | 26, 43 |
+| Also keep the loaded regions | 11, 11, 12, 13, 16 |
+| The same, with one flush of a region a second | 14, 16, 18 |
+
+Up to three runs shared four cores.
+
+- **Wrong guess:** that batching the reads is enough. Two reads of the manifests and one of the state remained, after a reassignment that had already taken 16 s.
+- **Rejected:** A longer lifetime for all loaded regions: one that another server has received would hold its memory for nothing. Keeping any final state: an accepted loss or a confirmed end can still change one that is not complete.
+- **Cost:** While a reassignment is blocked, its loaded regions hold their memory for 30 s instead of 5. If every copy of a segment moves during a batch, its remaining replays fail and are repeated.
+- **Test:** `TestSuccessorKeepsItsLoadedRegionUntilASlowActivation`, `TestSuccessiveReplaysOfABatchReadACompleteStateOnce` and `TestBatchRereadsAStateThatIsNotComplete`.

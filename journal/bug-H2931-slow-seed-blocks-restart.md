@@ -8,5 +8,5 @@ Status: fixed.
 - **Fix:** A stopped coordinator reports whether its disk takes 100 ms, and such a one seeds only if no other has an equal log. A leader's timeouts follow its disk without an election. The region then served after 4 s in both runs.
 - **Rejected:** Comparing the current latencies. The slots would disagree about the seed from one poll to the next.
 - **Cost:** A start waits for the first disk probe, at most 100 ms. While a coordinator of an earlier release answers, the first slot seeds as before, because that one would wait for it.
-- **Limit:** A slow disk with the only longest log still seeds ([H2930](bug-H2930-slow-voter-delays-many-regions.md)).
+- **Limit:** A slow disk with the only longest log still seeds ([H3110](bug-H3110-slow-disks-delay-restart.md)).
 - **Test:** `TestFastestOfEqualLogsSeeds`, `TestStoppedSlotReportsItsSlowDisk` and `TestLeaderOnASlowDiskRaisesItsTimeoutWithoutAnElection`, with two mutants.

@@ -19,7 +19,7 @@ A split could install its children directly from the transaction's result and sk
 
 - An incarnation must never reopen a region at the same epoch: its own log is live and cannot be replayed, so the region would come back without its unflushed writes. A manifest conflict on a region that the metastore still assigns to the incarnation therefore ends the incarnation.
 - Log truncation takes the minimum over the open regions. When an incarnation ends, its regions close unflushed and that minimum jumps forward, so the truncation loop checks for the end after it has computed the position.
-- Replay during the lease wait is a hint, not an assignment. The replayed region is kept for five seconds, and is used only if the assigned manifest has the same files, flushed sequence number and inherited logs.
+- Replay during the lease wait is a hint, not an assignment. The replayed region is kept for five seconds, or [up to 30](bug-H2930-slow-voter-delays-many-regions.md) while it has no new owner, and is used only if the assigned manifest has the same files, flushed sequence number and inherited logs.
 
 ## Clean stops use recovery
 

@@ -40,6 +40,7 @@ The measure is one step of a recovery: a commit and a call to a server. The lead
 - **A comparison, not a threshold.** If all coordinators or the servers are slow, no handover helps, and none happens.
 - **By server, not by the mean.** One server that is slow for everybody would dominate a mean. The net count above a third also rules out a cycle of three.
 - **A former leader counts as 100 ms slower for ten minutes.** A follower is idle, as [an evicted server](tail-on-sixty-servers.md#what-the-long-stalls-were) is, so a load that comes with the role would circulate. Now it causes two handovers among three coordinators. A ban of former leaders would have left a third leader with links of 2 s in place.
+- **A follower with a full disk may take over.** It commits until its first failed write, and then exits, as it would as a follower. In two runs on processes, the third coordinator led 0.5 s after that write, and no request failed.
 - **32 ms, twice the threshold for servers.** A leader that is stopped for 40 of every 80 ms stays. It raises the threshold of evictions to about 100 ms.
 
 On processes, one run each:

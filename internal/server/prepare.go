@@ -13,8 +13,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
-// preparedLifetime is how long a speculative replay waits for its assignment.
-const preparedLifetime = 5 * time.Second
+// preparedLifetime is how long a speculative replay waits for its assignment. That of a takeover waits up to
+// maxTakeoverLifetime while the region has no new owner: slow coordinators would also delay a second load.
+const preparedLifetime, maxTakeoverLifetime = 5 * time.Second, 30 * time.Second
 
 // preparedRegion is a region that began to load before it was assigned. While it is in
 // incarnation.prepared, that mutex guards announcedRoute, manifestRevision and takeover.
@@ -76,8 +77,7 @@ func (n *incarnation) prepareRegions(routes []*pb.Route, manifests []*pb.Manifes
 		loader.logs = loader.logs.AssumeState(takeover.FailedIncarnation, takeover.FinalLog)
 	}
 	for index, route := range routes {
-		listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
-		if route.Incarnation == n.id && listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch {
+		if route.Incarnation == n.id && n.isAheadOfCatalog(route) {
 			prepared := &preparedRegion{announcedRoute: route, manifest: manifests[index], takeover: takeover}
 			if takeover.GetFinalLog() != nil {
 				prepared.manifestRevision = takeover.ManifestRevisions[index]
@@ -85,6 +85,12 @@ func (n *incarnation) prepareRegions(routes []*pb.Route, manifests []*pb.Manifes
 			n.startPreparation(prepared, loader)
 		}
 	}
+}
+
+// isAheadOfCatalog reports whether the catalog lists the region of route with an earlier epoch.
+func (n *incarnation) isAheadOfCatalog(route *pb.Route) bool {
+	listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
+	return listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch
 }
 
 // startPreparation requires n.mutex.
@@ -98,20 +104,26 @@ func (n *incarnation) startPreparation(prepared *preparedRegion, loader regionLo
 		n.prepared[regionID], prepared.loaded = prepared, make(chan struct{})
 		ownerless := proto.CloneOf(prepared.announcedRoute)
 		ownerless.Incarnation = 0
-		n.tasks.Go(func() { n.retainPreparedRegion(prepared, ownerless, loader) })
+		maxLifetime := preparedLifetime
+		if prepared.takeover != nil {
+			maxLifetime = maxTakeoverLifetime
+		}
+		n.tasks.Go(func() { n.retainPreparedRegion(prepared, ownerless, loader, maxLifetime) })
 	} else if earlier.isLoadedAs(prepared) {
 		// A successor that was too slow for the activation then opens the region without reading the metastore.
 		earlier.announcedRoute, earlier.manifestRevision, earlier.takeover = prepared.announcedRoute, prepared.manifestRevision, prepared.takeover
 	}
 }
 
-func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, ownerless *pb.Route, loader regionLoader) {
+func (n *incarnation) retainPreparedRegion(prepared *preparedRegion, ownerless *pb.Route, loader regionLoader, maxLifetime time.Duration) {
 	opened, err := loader.loadRegion(n.ctx, ownerless, prepared.manifest)
 	prepared.opened = opened
 	close(prepared.loaded)
 	if err == nil {
 		opened.WarmPartly(n.ctx)
-		clock.Sleep(n.ctx, preparedLifetime)
+		for age := preparedLifetime; clock.Sleep(n.ctx, preparedLifetime) && age < maxLifetime && n.isAheadOfCatalog(ownerless); {
+			age += preparedLifetime
+		}
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -47,6 +47,9 @@ type Reader struct {
 	concurrentSegmentCount int
 	// knownStates holds, by incarnation, an assumed state, or what SkipPrefix has left of a log.
 	knownStates map[uint64]storedState
+	// completeStates is nil, or holds by incarnation each complete storedState that the replays of ShareReads have read.
+	// The records of such a log never change, and a replay under its outdated servers can only fail.
+	completeStates *sync.Map
 }
 
 // NewReader returns a reader whose replays hold a slot of limiter while they apply records.
@@ -67,10 +70,11 @@ func (r *Reader) ConnectToServers(serverIDs []uint64) {
 	}
 }
 
-// ShareReads returns a reader for regionCount concurrent replays. It fetches a short range once for all of them.
+// ShareReads returns a reader for regionCount concurrent replays. It fetches a short range, and the state
+// of a complete log, once for all of them. The next attempt after a failed replay needs a new reader.
 func (r *Reader) ShareReads(regionCount int) *Reader {
 	sharing := *r
-	sharing.regionCount = regionCount
+	sharing.regionCount, sharing.completeStates = regionCount, &sync.Map{}
 	return &sharing
 }
 
@@ -111,17 +115,31 @@ func (r *Reader) HasSameRecords(ctx context.Context, incarnation uint64, assumed
 func (r *Reader) getRecoveredState(ctx context.Context, incarnation uint64) (state storedState, err error) {
 	state, isKnown := r.knownStates[incarnation]
 	if !isKnown {
-		result, readErr, isShared := r.stateReads.Do(formatStateKey(incarnation), func() (any, error) { return r.environment.getState(ctx, incarnation) })
-		// A shared read may have begun before this call, so only a final state is current.
-		state, err = result.(storedState), readErr
-		if isShared && !state.GetIsFinal() {
-			state, err = r.environment.getState(ctx, incarnation)
-		}
+		state, err = r.readState(ctx, incarnation)
 	}
 	if err == nil && !state.isRecovered() {
 		err = fmt.Errorf("replay log %d: it is not recovered yet, or is deleted", incarnation)
 	}
 	state.LogState = proto.CloneOf(state.LogState)
+	return state, err
+}
+
+// readState returns a state that other calls may share.
+func (r *Reader) readState(ctx context.Context, incarnation uint64) (storedState, error) {
+	if r.completeStates != nil {
+		if state, isFound := r.completeStates.Load(incarnation); isFound {
+			return state.(storedState), nil
+		}
+	}
+	result, err, isShared := r.stateReads.Do(formatStateKey(incarnation), func() (any, error) { return r.environment.getState(ctx, incarnation) })
+	// A shared read may have begun before this call, so only a final state is current.
+	state := result.(storedState)
+	if isShared && !state.GetIsFinal() {
+		state, err = r.environment.getState(ctx, incarnation)
+	}
+	if err == nil && state.isComplete() && r.completeStates != nil {
+		r.completeStates.Store(incarnation, state)
+	}
 	return state, err
 }
 

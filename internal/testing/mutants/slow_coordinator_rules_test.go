@@ -73,4 +73,19 @@ var slowCoordinatorMutants = []mutant{
 		"replication/wal/copies.go", "timeout = max(timeout, c.LiveInspectTimeout)", "",
 		"coordinator", "RecoveryOutlastsSlowLinks",
 	},
+	{
+		"slow failover: a successor keeps its loaded region until the activation",
+		"server/prepare.go", "maxLifetime = maxTakeoverLifetime", "",
+		"server", "UntilASlowActivation",
+	},
+	{
+		"slow failover: a batch reads a complete state once",
+		"replication/wal/reader.go", "r.completeStates.Store(incarnation, state)", "",
+		"replication/wal", "ReadACompleteStateOnce",
+	},
+	{
+		"slow failover: a batch keeps only a complete state",
+		"replication/wal/reader.go", "state.isComplete() && r.completeStates", "state.IsFinal && r.completeStates",
+		"replication/wal", "StateThatIsNotComplete",
+	},
 }
