@@ -19,3 +19,7 @@ A server had 0.02 cores, and needs 0.014 when idle among 60. The run therefore s
 **The question.** Do three four-core coordinators keep their leader beside 960 servers, now that [their election timeout adapts](slow-coordinators.md), and does overload fence healthy servers ([K13](bug-K13-overload-fences-servers.md))? One machine could not run 1,000 servers. The smallest cluster that showed the bug had 16 servers on each of 60 machines.
 
 **They do not.** The first run had 20 leaders in five minutes, and ended without a majority; [H2901](bug-H2901-searches-sustain-overload.md) has all five runs. In the last, the leader changed seven times in five minutes, of which two followed injected pauses and two were handovers to a faster coordinator. The leader's machine was 5 to 36% idle. No run reached the measured load, and eight cores were not tried again.
+
+## With eight cores
+
+**The question.** With the coordinators that the manual asks for, do 960 servers reach a measured load? Does a saturated machine return after the fix of K13, and does every acknowledged write survive a power loss of all machines? One machine cannot run that many servers, so this needs the same 60.

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -148,6 +149,19 @@ func TestDirectoriesBelowALateMountKeepEveryWrite(t *testing.T) {
 		f.restartOnDisks(names, hidden)
 		f.waitUntilHealthy()
 		f.requireRows()
+	})
+}
+
+func TestStopRightAfterALateMountTrustsNoCopy(t *testing.T) {
+	var mountCount atomic.Int64
+	runCluster(t, memcluster.Options{ServerCount: 4, ConfigureServer: watchMountCount(&mountCount)}, 4, func(t *testing.T, f *fixture) {
+		f.StartServer("server-5") // It has no region, so it stops before its first periodic check.
+		mountCount.Add(1)
+		require.NoError(t, f.StopServer("server-5"))
+		for _, fileName := range identityFileNames {
+			_, err := f.Disks["server-5"].OpenReadOnlyFile(mountedPath + fileName)
+			require.ErrorIs(t, err, fs.ErrNotExist)
+		}
 	})
 }
 

@@ -59,7 +59,8 @@ func (s *Server) startDirectoryWatches() {
 
 // watchDirectories stops the server when a directory changes. Its open files would stay in the former one.
 func (s *Server) watchDirectories(ctx context.Context, record *pb.Server) {
-	for clock.Sleep(ctx, directoryCheckInterval) {
+	for isRunning := true; isRunning; {
+		isRunning = clock.Sleep(ctx, directoryCheckInterval) // A stop may follow the mount at once.
 		var causes error
 		for _, watch := range s.directoryWatches {
 			if watch.hasChanged() {
