@@ -59,7 +59,7 @@ func newAggregateCommand() *cobra.Command {
 	flags.IntVar(&options.GroupPrefixLength, "group-by-prefix", 0, "group the rows by the first `LENGTH` bytes of their keys (default one group)")
 	flags.StringVar(&options.GroupPeriod, "group-by-time", "", "also group by the `PERIOD` of the schema's key time, or of the Unix time after the prefix: hour, day or month")
 	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of the periods and of the dates of --key-since and --key-until, such as Europe/Berlin or UTC+1 (default UTC)")
-	flags.BoolVar(&options.IntervalEnd, "interval-end", false, "each time is the end of an interval, so midnight counts in the day before it")
+	flags.BoolVar(&options.IntervalEnd, "interval-end", false, "each time is the end of an interval, so midnight counts in the day before it, also for the dates of --key-since and --key-until")
 	flags.BoolVar(&options.Int64, "int64", false, "values are 8-byte big-endian integers (default decimal text)")
 	isCSV := flags.Bool("csv", false, "print CSV")
 	command.MarkFlagsMutuallyExclusive("csv", "json")
@@ -68,6 +68,7 @@ func newAggregateCommand() *cobra.Command {
 			return fmt.Errorf("got %d columns, expected one --column FAMILY:QUALIFIER", len(*columnNames))
 		}
 		keys, rangeErr := bounds.parseRange(notation)
+		keyTimes.isIntervalEnd = options.IntervalEnd
 		times, timesErr := keyTimes.parseTimes(options.TimeZone)
 		if err := cmp.Or(rangeErr, timesErr); err != nil {
 			return err

@@ -60,7 +60,11 @@ or with binary the 8 big-endian bytes of a bigint, a double or a time in Unix mi
 }
 
 // keyTimeFlags select rows by the time in the key of the table's schema.
-type keyTimeFlags struct{ since, until string }
+type keyTimeFlags struct {
+	since, until string
+	// isIntervalEnd counts the midnight at which a date begins in the day before.
+	isIntervalEnd bool
+}
 
 func addKeyTimeFlags(command *cobra.Command) *keyTimeFlags {
 	times, flags := &keyTimeFlags{}, command.Flags()
@@ -69,12 +73,27 @@ func addKeyTimeFlags(command *cobra.Command) *keyTimeFlags {
 	return times
 }
 
+// findDayStart returns the first time of a local date, also if a change of the offset skips or repeats its midnight.
+func (f *keyTimeFlags) findDayStart(localSeconds int64, location *time.Location) time.Time {
+	offset := timezone.FindOffset(localSeconds-86400, location)
+	if timezone.FindOffset(localSeconds-offset, location) != offset {
+		offset = timezone.FindLocalOffset(localSeconds, location)
+	}
+	start := time.Unix(localSeconds-offset, 0)
+	if f.isIntervalEnd {
+		return start.Add(time.Microsecond)
+	}
+	return start
+}
+
 // parseTimes reads a date in zoneName.
 func (f *keyTimeFlags) parseTimes(zoneName string) (times client.TimeRange, err error) {
 	parseTime := func(flag, text string) int64 {
 		parsed, parseErr := time.Parse(time.RFC3339Nano, text)
 		if location, zoneErr := timezone.LoadLocation(zoneName); parseErr != nil && zoneErr == nil {
-			parsed, parseErr = time.ParseInLocation(time.DateOnly, text, location)
+			if parsed, parseErr = time.Parse(time.DateOnly, text); parseErr == nil {
+				parsed = f.findDayStart(parsed.Unix(), location)
+			}
 		}
 		if parseErr != nil && text != "" {
 			err = fmt.Errorf("--%s is %.64q, expected a date such as 2027-01-08 or a time such as 2027-01-08T00:00:00+01:00", flag, text)

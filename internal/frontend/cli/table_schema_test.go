@@ -110,6 +110,8 @@ func checkKeyTimeCommands(t *testing.T) {
 	} {
 		require.Equal(t, expectedOutput, requireSuccess(t, commandLine), commandLine)
 	}
+	require.Equal(t, "group,start_time,count,sum,min,max\na#10,2025-10-25T00:00:00+02:00,2,-0.875,-1.125,0.250\n",
+		requireSuccess(t, daily+"kwh --interval-end --key-since 2025-10-25 --key-until 2025-10-26"))
 	require.Equal(t, []string{"a#2#1761518700", "a#10#1761429600"}, strings.Fields(requireSuccess(t, "scan typed --keys-only --reverse --key-since 2025-10-25T22:00:00Z")))
 	requireFailure(t, "scan typed --key-since yesterday", "expected a date")
 }
