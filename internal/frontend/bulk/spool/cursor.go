@@ -20,7 +20,7 @@ const (
 	sampledKeyCount = 1 << 13
 )
 
-// VisitRange visits the records of keys by key, and then in the order in which they were added.
+// VisitRange visits the records of keys by key, then by origin, and then in the order in which they were added.
 func (s *Spool) VisitRange(keys client.Range, visit Visitor) error {
 	if err := s.FinishRuns(); err != nil {
 		return err
@@ -120,7 +120,7 @@ func visitSections(sections []*section, keys client.Range, visit Visitor) error 
 		if err != nil {
 			return err
 		}
-		if err := visit(record, Origin(binary.LittleEndian.Uint64(cursors[0].header[8:]))); err != nil {
+		if err := visit(record, cursors[0].getOrigin()); err != nil {
 			return err
 		}
 		switch err := cursors[0].readKey(); {
@@ -143,6 +143,8 @@ type runCursor struct {
 	header        [entryHeaderBytes]byte
 	keyField, key []byte
 }
+
+func (c *runCursor) getOrigin() Origin { return Origin(binary.LittleEndian.Uint64(c.header[8:])) }
 
 func (c *runCursor) readKey() error {
 	if _, err := io.ReadFull(c.input, c.header[:]); err != nil {
@@ -171,7 +173,7 @@ type cursorHeap []*runCursor
 func (h cursorHeap) Len() int      { return len(h) }
 func (h cursorHeap) Swap(a, b int) { h[a], h[b] = h[b], h[a] }
 func (h cursorHeap) Less(a, b int) bool {
-	return cmp.Or(bytes.Compare(h[a].key, h[b].key), h[a].runIndex-h[b].runIndex) < 0
+	return cmp.Or(bytes.Compare(h[a].key, h[b].key), cmp.Compare(h[a].getOrigin(), h[b].getOrigin()), h[a].runIndex-h[b].runIndex) < 0
 }
 func (h *cursorHeap) Push(cursor any) { *h = append(*h, cursor.(*runCursor)) }
 func (h *cursorHeap) Pop() any {

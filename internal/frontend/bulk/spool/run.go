@@ -50,10 +50,12 @@ type abbreviatedSpan struct {
 	Span
 }
 
-// sortRecords keeps the records of one key in input order.
+// sortRecords orders the records of one key by origin, and then as they were added.
 func (r *Run) sortRecords() {
-	compareKeys := func(a, b Span) int { return bytes.Compare(r.GetKey(a), r.GetKey(b)) }
-	if slices.IsSortedFunc(r.Spans, compareKeys) {
+	compareSpans := func(a, b Span) int {
+		return cmp.Or(bytes.Compare(r.GetKey(a), r.GetKey(b)), cmp.Compare(a.origin, b.origin), cmp.Compare(a.start, b.start))
+	}
+	if slices.IsSortedFunc(r.Spans, compareSpans) {
 		return
 	}
 	prefix := r.GetKey(r.Spans[0])
@@ -73,7 +75,7 @@ func (r *Run) sortRecords() {
 		case a.low != b.low:
 			return cmp.Compare(a.low, b.low)
 		default:
-			return cmp.Or(compareKeys(a.Span, b.Span), cmp.Compare(a.start, b.start))
+			return compareSpans(a.Span, b.Span)
 		}
 	})
 	for index := range spans {
