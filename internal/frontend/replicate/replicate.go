@@ -195,7 +195,7 @@ func (r *replicator) followChanges(ctx context.Context, writer *copyWriter) erro
 	if err := writer.renewSourcePosition(ctx); err != nil {
 		return err
 	}
-	return writer.storeFinalProgress(ctx)
+	return writer.store.storeProgress(ctx, writer.progress)
 }
 
 // errFamiliesAtBarrier ends a feed with Until, which can pass a change of families in only some regions.

@@ -137,7 +137,7 @@ func (w *copyWriter) applyRangeChanges(ctx context.Context, changes []client.Cha
 	return w.writeRangeChanges(ctx, changes)
 }
 
-// storeFinalProgress follows a complete round.
+// storeFinalProgress follows the last complete round of a feed that has failed.
 func (w *copyWriter) storeFinalProgress(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalStoreTimeout)
 	defer cancel()
