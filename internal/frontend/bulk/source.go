@@ -170,5 +170,9 @@ func listDataMembers(file io.ReaderAt, byteCount int64, nameEncoding encoding.En
 	if len(members) == 0 {
 		return nil, errors.New("the archive has no CSV, JSON Lines or Parquet file")
 	}
+	// The order decides between duplicates, so it is that of the extracted directory.
+	slices.SortStableFunc(members, func(left, right *zip.File) int {
+		return slices.Compare(strings.Split(path.Clean(left.Name), "/"), strings.Split(path.Clean(right.Name), "/"))
+	})
 	return members, nil
 }

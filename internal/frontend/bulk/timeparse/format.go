@@ -15,9 +15,9 @@ var (
 	// abbreviationPattern matches CET, and genericZonePattern ET, which stands for EST or EDT.
 	abbreviationPattern = regexp.MustCompile(`^[A-Z]{3,5}$`)
 	genericZonePattern  = regexp.MustCompile(`^[CEMP]T$`)
-	// literalOffsetPattern matches a UTC offset in the result of formatPattern. A minus sign also separates
-	// numbers, as in %H-%M-00, so it counts after a zone or a clock with a colon, or before hours and minutes.
-	literalOffsetPattern = regexp.MustCompile(`[+−] ?\d|(?:(?i:UTC?|GMT)|%[Zzfp]|:(?:%[MS]|\d\d)[.,\d]*)[ (\[]*- ?\d|%[HMS][ (\[]*-\d\d:?\d\d`)
+	// literalOffsetPattern matches a UTC offset in the result of formatPattern. A minus sign also
+	// separates numbers, as in %H-%M-00, so it counts only after a zone or a clock without one, or before hours and minutes.
+	literalOffsetPattern = regexp.MustCompile(`[+−] ?\d|(?:(?i:UTC?|GMT)|%[Zzfp]|(?::|%[HM])(?:%[MS]|\d\d)[.,\d]*)[ (\[]*- ?\d|%[HMS][ (\[]*-\d{4}|-\d\d:\d\d`)
 	offsetPattern        = regexp.MustCompile(`([-+−]) ?(\d\d?):?(\d\d)?`)
 )
 
@@ -47,29 +47,31 @@ func formatPattern(p pattern) (format string) {
 	return format
 }
 
-// checkLiteralOffset refuses literal text of p that is a UTC offset, unless location has that offset all year.
-// isUTC is hasLiteralUTC, unless another offset follows that word.
-func checkLiteralOffset(p pattern, hasLiteralUTC bool, location *time.Location) (isUTC bool, _ error) {
+// findLiteralOffset returns the zone of a UTC offset in the literal text of p, or nil. Such text may also be
+// a part of the clock, so location must have that offset, unless it is zero and follows a name of UTC.
+func findLiteralOffset(p pattern, hasLiteralUTC bool, location *time.Location) (*time.Location, error) {
+	const maxOffset = 14 * time.Hour
 	format := formatPattern(p)
-	match := literalOffsetPattern.FindStringIndex(format)
-	if match == nil {
-		return hasLiteralUTC, nil
-	}
-	parts := offsetPattern.FindStringSubmatch(format[match[0]:])
-	sign := strings.Replace(parts[1], "−", "-", 1)
-	offset, _ := time.ParseDuration(fmt.Sprintf("%s%sh0%sm", sign, parts[2], parts[3])) // It has only digits.
-	if offset == 0 && hasLiteralUTC {
-		return true, nil
-	}
-	if offset != 0 && (p.hasDirective('Z') || p.hasDirective('z')) {
-		return false, fmt.Errorf("expected the literal text of the zone before the offset %s, and neither %%Z nor %%z", parts[0])
-	}
-	for _, month := range []time.Month{time.January, time.July} {
-		if _, seconds := time.Date(2024, month, 1, 0, 0, 0, 0, location).Zone(); seconds != int(offset.Seconds()) {
-			return false, fmt.Errorf("expected --time-zone UTC%s%s:%02s for its offset, or %%z in place of it", sign, parts[2], parts[3])
+	for _, match := range literalOffsetPattern.FindAllStringIndex(format, -1) {
+		parts := offsetPattern.FindStringSubmatch(format[match[0]:])
+		sign := strings.Replace(parts[1], "−", "-", 1)
+		offset, _ := time.ParseDuration(fmt.Sprintf("%s%sh0%sm", sign, parts[2], parts[3])) // It has only digits.
+		if offset.Abs() > maxOffset {
+			continue
+		} else if offset == 0 && hasLiteralUTC {
+			return nil, nil
+		} else if offset != 0 && (p.hasDirective('Z') || p.hasDirective('z')) {
+			return nil, fmt.Errorf("expected the literal text of the zone before the offset %s, and neither %%Z nor %%z", parts[0])
 		}
+		name := fmt.Sprintf("UTC%s%s:%02s", sign, parts[2], parts[3])
+		for _, month := range []time.Month{time.January, time.July} {
+			if _, seconds := time.Date(2024, month, 1, 0, 0, 0, 0, location).Zone(); seconds != int(offset.Seconds()) {
+				return nil, fmt.Errorf("expected --time-zone %s for its offset, or directives such as %%z in place of it", name)
+			}
+		}
+		return time.FixedZone(name, int(offset.Seconds())), nil // location may have had other offsets in other years.
 	}
-	return false, nil
+	return nil, nil
 }
 
 // checkDateOrder refuses a dateOrder that contradicts p.

@@ -17,6 +17,11 @@ func TestLiteralOffsetIsAppliedOrRefused(t *testing.T) {
 		{"%F %R UTC+00:00", "Europe/Berlin", "2024-07-05 14:30 UTC+00:00", "14:30", ""},
 		{"%F %R UTC", "Europe/Berlin", "2024-07-05 14:30 UTC", "14:30", ""},
 		{"%F-%H-%M-00", "Europe/Berlin", "2024-07-05-14-30-00", "12:30", ""},
+		{"%F %H:00-24:00", "Europe/Berlin", "2024-07-05 14:00-24:00", "12:00", ""},
+		{"%R - 20%y-%m-%d", "Europe/Berlin", "14:30 - 2024-07-05", "12:30", ""},
+		{"%F %R UTC+3", "Europe/Istanbul", "2015-01-05 14:30 UTC+3", "11:30", ""},
+		{"%Y%m%dT%H%M%S-05", "UTC", "", "", "expected --time-zone UTC-05:00 "},
+		{"%F-05:00", "UTC", "", "", "expected --time-zone UTC-05:00 "},
 		{"%F %R UTC+1", "", "", "", "expected --time-zone UTC+1:00 "},
 		{"%F %R GMT-5", "UTC+5", "", "", "expected --time-zone UTC-5:00 "},
 		{"%F %R UTC−5", "UTC", "", "", "expected --time-zone UTC-5:00 "},
@@ -33,7 +38,7 @@ func TestLiteralOffsetIsAppliedOrRefused(t *testing.T) {
 		require.NoError(t, err, testCase.format)
 		parsed, err := parser.ParseTime(testCase.text)
 		require.NoError(t, err, testCase.format)
-		require.Equal(t, "2024-07-05 "+testCase.expectedTime+":00", parsed.Earlier.UTC().Format(time.DateTime), testCase.format)
+		require.Equal(t, testCase.expectedTime+":00", parsed.Earlier.UTC().Format(time.TimeOnly), testCase.format)
 	}
 }
 

@@ -112,11 +112,11 @@ func NewParser(options Options) (*Parser, error) {
 	default:
 		hasLiteralUTC, zoneErr := checkLiteralZone(format, location)
 		parser.pattern, err = compilePattern(format)
-		isUTC, offsetErr := checkLiteralOffset(parser.pattern, hasLiteralUTC, location)
+		literalZone, offsetErr := findLiteralOffset(parser.pattern, hasLiteralUTC, location)
 		if err := cmp.Or(err, zoneErr, offsetErr, checkDateOrder(parser.pattern, dateOrder)); err != nil {
 			return nil, fmt.Errorf("--time-format is %q, %w", format, err)
 		}
-		parser.layouts = []timeLayout{{format, isUTC}}
+		parser.layouts, parser.location = []timeLayout{{format, hasLiteralUTC && literalZone == nil}}, cmp.Or(literalZone, location)
 	}
 	return parser, nil
 }
