@@ -227,7 +227,8 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 	for index, tombstone := range file.rangeTombstones {
 		file.rangeTombstones[index] = tombstone.Intersect(r.bounds)
 	}
-	file.rangeTombstones = slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty)
+	// The copy frees the elements of the other parts of a split, which MeasureRanges does not count.
+	file.rangeTombstones = slices.Clone(slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty))
 	file.isClipped = !r.bounds.Contains(file.FirstKey) || !r.bounds.Contains(file.LastKey)
 	file.version = binary.LittleEndian.Uint32(footer[handleBytes:])
 	file.hasRangeTombstones, file.rangeTombstoneBytes = len(file.rangeTombstones) > 0, MeasureRanges(file.rangeTombstones)
