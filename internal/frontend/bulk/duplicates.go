@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 
@@ -38,6 +39,12 @@ type duplicateChecker struct {
 	hasRepeatedCell bool
 	retention       retentionChecker
 
+	// deferredKeys are those of the rows that need checkWideRow. If isDeferred is set, the last one is key.
+	deferredKeys [][]byte
+	isDeferred   bool
+	// The counts of retention before the row of key.
+	earlierExpiredCount, earlierDroppedCount int64
+
 	key []byte
 	// firstRecord is the first record of key, and empty once assignments has its cells.
 	firstRecord []byte
@@ -51,6 +58,7 @@ type duplicateChecker struct {
 func (c *duplicateChecker) checkRecord(record []byte, from spool.Origin) error {
 	if key := row.GetRecordKey(record); !bytes.Equal(key, c.key) {
 		c.keyCount++
+		c.isDeferred, c.earlierExpiredCount, c.earlierDroppedCount = false, c.retention.expiredCount, c.retention.droppedCount
 		c.key, c.firstRecord, c.firstOrigin = append(c.key[:0], key...), append(c.firstRecord[:0], record...), from
 		if options := c.retention.options; options.KeyTemplate != "" && options.Timestamp == "" && options.TimestampColumn == "" {
 			return nil // A record has each column once, with the server's timestamp.
@@ -60,10 +68,38 @@ func (c *duplicateChecker) checkRecord(record []byte, from spool.Origin) error {
 		}
 		return c.assignFirstRecord()
 	}
+	if c.isDeferred {
+		return nil
+	}
 	if err := c.assignFirstRecord(); err != nil {
 		return err
 	}
-	return c.assignCells(record, from)
+	return c.assignRecord(record, from)
+}
+
+// deferRow removes the current row from the counts of retention, and makes checkRecord skip its further records.
+func (c *duplicateChecker) deferRow() {
+	if !c.isDeferred {
+		c.isDeferred, c.deferredKeys = true, append(c.deferredKeys, bytes.Clone(c.key))
+		c.retention.expiredCount, c.retention.droppedCount = c.earlierExpiredCount, c.earlierDroppedCount
+		c.assignments, c.retention.columns = nil, nil
+	}
+}
+
+// checkWideRow checks the row at rowIndex of rows. Its cells are sorted, so the maps need only one cell and one column.
+func (c *duplicateChecker) checkWideRow(ctx context.Context, rows *wideRowSorter, rowIndex int) error {
+	c.key, c.assignments, c.retention.columns = rows.keys[rowIndex], map[xxh3.Uint128]cellAssignment{}, map[xxh3.Uint128]versionCounts{}
+	last := make([]client.Cell, 1)
+	return rows.visitCells(ctx, rowIndex, func(cell client.Cell, from spool.Origin) error {
+		if compareCells(last[0], cell) != 0 {
+			clear(c.assignments)
+		}
+		if compareColumn(last[0], cell.GetColumn()) != 0 {
+			clear(c.retention.columns)
+		}
+		last[0] = cell
+		return c.assignCells(last, from)
+	})
 }
 
 func (c *duplicateChecker) assignFirstRecord() error {
@@ -77,17 +113,21 @@ func (c *duplicateChecker) assignFirstRecord() error {
 	clear(c.assignments)
 	clear(c.retention.columns)
 	c.firstRecord = record[:0]
-	return c.assignCells(record, c.firstOrigin)
+	return c.assignRecord(record, c.firstOrigin)
 }
 
-func (c *duplicateChecker) assignCells(record []byte, from spool.Origin) error {
+func (c *duplicateChecker) assignRecord(record []byte, from spool.Origin) error {
 	if _, err := spool.DecodeRecord(record, &c.decoded); err != nil {
 		return err
 	}
+	return c.assignCells(c.decoded.Cells, from)
+}
+
+func (c *duplicateChecker) assignCells(cells []client.Cell, from spool.Origin) error {
 	var conflicts []*client.Cell
 	var conflictOrigin spool.Origin
-	for index := range c.decoded.Cells {
-		cell := &c.decoded.Cells[index]
+	for index := range cells {
+		cell := &cells[index]
 		columnName := row.AppendBytes(row.AppendBytes(c.cellName[:0], cell.Family), cell.Qualifier)
 		c.cellName = binary.AppendVarint(columnName, cell.Timestamp)
 		nameHash, valueHash := xxh3.Hash128(c.cellName), xxh3.Hash128(cell.Value)

@@ -163,6 +163,7 @@ func Import(ctx context.Context, table *client.Table, sources []Source, options 
 	}
 	staged := stager{options: options, info: info}
 	defer staged.rows.ReleaseFile()
+	defer staged.wideRows.cells.ReleaseFile()
 	if err := staged.stageSources(ctx, sources); err != nil {
 		return ImportResult{}, fmt.Errorf("%w; nothing was imported", err)
 	}

@@ -125,13 +125,8 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 func (s *stager) iterateMutations(ctx context.Context, keys client.Range, baselines []baseline) iter.Seq2[*client.Mutation, error] {
 	return func(yield func(*client.Mutation, error) bool) {
 		mutation := client.NewMutation(nil)
-		err := s.visitMergedRows(ctx, keys, func(merged client.Row) error {
-			if baselines != nil {
-				if begun := findBaseline(baselines, merged.Key); !begun.needsServerTimestamp {
-					replaceServerTimestamps(merged.Cells, begun.Timestamp)
-				}
-			}
-			for cells := range spool.SplitCells(sortCells(merged.Cells)) {
+		err := s.visitResumedRows(ctx, keys, baselines, func(merged client.Row) error {
+			for cells := range spool.SplitCells(merged.Cells) {
 				setCells(mutation.Reset(merged.Key), cells)
 				if !yield(mutation, nil) {
 					return errStopped
@@ -153,8 +148,46 @@ func replaceServerTimestamps(cells []client.Cell, timestamp int64) {
 	}
 }
 
-// visitMergedRows visits each staged row of keys once, with its cells in order. visit must not retain it.
+// visitMergedRows visits the staged rows of keys, with their cells in order. It visits a row of s.wideRows
+// in several consecutive parts, and any other row once. visit must not retain the row.
 func (s *stager) visitMergedRows(ctx context.Context, keys client.Range, visit func(client.Row) error) error {
+	return s.visitResumedRows(ctx, keys, nil, visit)
+}
+
+// visitResumedRows is visitMergedRows, but replaces row.ServerTimestamp by the timestamp of the row's baseline, unless baselines is nil.
+func (s *stager) visitResumedRows(ctx context.Context, keys client.Range, baselines []baseline, visit func(client.Row) error) error {
+	getTimestamp := func(key []byte) int64 {
+		if baselines != nil {
+			if begun := findBaseline(baselines, key); !begun.needsServerTimestamp {
+				return begun.Timestamp
+			}
+		}
+		return row.ServerTimestamp
+	}
+	visitAssembled := func(merged client.Row) error {
+		if timestamp := getTimestamp(merged.Key); timestamp != row.ServerTimestamp {
+			replaceServerTimestamps(merged.Cells, timestamp)
+			merged.Cells = sortCells(merged.Cells)
+		}
+		return visit(merged)
+	}
+	for rowIndex, key := range s.wideRows.keys {
+		if !keys.Contains(key) {
+			continue
+		}
+		if err := s.assembleRows(ctx, client.Range{Start: keys.Start, End: key}, visitAssembled); err != nil {
+			return err
+		}
+		if err := s.wideRows.visitRow(ctx, rowIndex, getTimestamp(key), visit); err != nil {
+			return err
+		}
+		keys.Start = row.AppendSuccessor(nil, key)
+	}
+	return s.assembleRows(ctx, keys, visitAssembled)
+}
+
+// assembleRows visits each staged row of keys whole.
+func (s *stager) assembleRows(ctx context.Context, keys client.Range, visit func(client.Row) error) error {
 	assembler := rowAssembler{visit: visit}
 	if err := s.rows.VisitRange(keys, func(record []byte, _ spool.Origin) error { return cmp.Or(assembler.addRecord(record), ctx.Err()) }); err != nil {
 		return err

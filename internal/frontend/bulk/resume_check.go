@@ -7,12 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -144,24 +142,29 @@ func (s *stager) compareRemainingCells(ctx context.Context, table *client.Table,
 		return cause, err
 	}
 	selection := client.Selection{TimeRange: client.TimeRange{Start: minTimestamp, End: min(maxTimestamp, math.MaxInt64-1) + 1}}
-	cursor := openTableCursor(ctx, tableScanner{table: table, selection: selection}, keys)
-	defer cursor.stopScan()
+	cursors := openTableCursors(ctx, tableScanner{table: table, selection: selection}, keys)
+	defer cursors.stopScans()
 	err = s.visitMergedRows(ctx, keys, func(staged client.Row) error {
-		stored, err := cursor.readColumns(staged)
 		for _, cell := range staged.Cells {
 			first, last := begun.getUndecidedTimestamps(cell)
-			for _, version := range listVersions(stored, cell) {
-				if version.Timestamp < first || version.Timestamp > last || (version.Timestamp == cell.Timestamp && bytes.Equal(version.Value, cell.Value)) {
-					continue
+			if first > last {
+				continue
+			}
+			_, err := cursors.visitVersions(staged.Key, cell, first, func(version *client.Cell) {
+				if version.Timestamp > last || (version.Timestamp == cell.Timestamp && bytes.Equal(version.Value, cell.Value)) {
+					return
 				}
 				begun.needsServerTimestamp = begun.needsServerTimestamp || cell.Timestamp == row.ServerTimestamp
 				if cause == nil {
 					cause = fmt.Errorf("column %.64q of the remaining row %.64q has a version of %s, which may have been written before the import or after it",
 						appendColumnName(nil, &cell), staged.Key, time.UnixMicro(version.Timestamp).UTC().Format(time.RFC3339Nano))
 				}
+			})
+			if err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	})
 	return cause, err
 }
@@ -193,26 +196,19 @@ func (s *stager) checkCommittedRows(ctx context.Context, table *client.Table, pa
 
 // findRolledBackRow returns the first row of upload that lacks a cell, or nil if none does or a cell has the upload's timestamp.
 func (s *stager) findRolledBackRow(ctx context.Context, table *client.Table, upload committedUpload, baselines []baseline) (missingKey []byte, _ error) {
-	cursor := openTableCursor(ctx, tableScanner{table: table}, upload.Keys)
-	defer cursor.stopScan()
+	cursors := openTableCursors(ctx, tableScanner{table: table}, upload.Keys)
+	defer cursors.stopScans()
 	err := s.visitMergedRows(ctx, upload.Keys, func(staged client.Row) error {
-		stored, err := cursor.readColumns(staged)
-		if err != nil {
-			return err
-		}
 		timestamps := []int64{upload.Timestamp}
 		if upload.IsResumed {
 			timestamps = append(timestamps, findBaseline(baselines, staged.Key).Timestamp)
 		}
 		for _, cell := range staged.Cells {
-			versions := listVersions(stored, cell)
-			if cell.Timestamp == row.ServerTimestamp && slices.ContainsFunc(versions, func(version client.Cell) bool { return slices.Contains(timestamps, version.Timestamp) }) {
-				return errStopped
+			isMissing, err := s.isCellMissing(cursors, staged.Key, cell, timestamps)
+			if err != nil {
+				return err
 			}
-			if cell.Timestamp == row.ServerTimestamp {
-				cell.Timestamp = timestamps[len(timestamps)-1]
-			}
-			if missingKey == nil && s.isCellMissing(cell, versions) {
+			if isMissing && missingKey == nil {
 				missingKey = bytes.Clone(staged.Key)
 			}
 		}
@@ -224,62 +220,34 @@ func (s *stager) findRolledBackRow(ctx context.Context, table *client.Table, upl
 	return missingKey, err
 }
 
-// tableCursor reads the rows of one scan on demand.
-type tableCursor struct {
-	readPart func() (client.Row, bool)
-	stopScan func()
-	// part is the first unread part of a row, unless isAtEnd is set.
-	part    client.Row
-	isAtEnd bool
-	err     error
-}
-
-func openTableCursor(ctx context.Context, scanner tableScanner, keys client.Range) *tableCursor {
-	cursor := &tableCursor{}
-	cursor.readPart, cursor.stopScan = iter.Pull(func(yield func(client.Row) bool) {
-		scanner.visitRow = func(part client.Row) error {
-			if !yield(part) {
-				return errStopped
-			}
-			return nil
-		}
-		cursor.err = scanner.scanRange(ctx, keys)
-	})
-	return cursor
-}
-
-// readColumns returns the stored versions of the columns of staged. The keys of the calls must ascend.
-func (c *tableCursor) readColumns(staged client.Row) (cells []client.Cell, _ error) {
-	for !c.isAtEnd && bytes.Compare(c.part.Key, staged.Key) <= 0 {
-		if bytes.Equal(c.part.Key, staged.Key) {
-			cells = append(cells, slices.DeleteFunc(c.part.Clone().Cells, func(cell client.Cell) bool {
-				_, isStaged := slices.BinarySearchFunc(staged.Cells, cell.GetColumn(), compareColumn)
-				return !isStaged
-			})...)
-		}
-		next, hasNext := c.readPart()
-		c.part, c.isAtEnd = next, !hasNext
-	}
-	return cells, c.err
-}
-
-func compareColumn(cell client.Cell, column client.Column) int {
-	return cell.GetColumn().Compare(column)
-}
-
-// listVersions returns those of cells, which are in a row's order, in the column of target.
-func listVersions(cells []client.Cell, target client.Cell) []client.Cell {
-	start, _ := slices.BinarySearchFunc(cells, target.GetColumn(), compareColumn)
-	end := sort.Search(len(cells), func(index int) bool { return compareColumn(cells[index], target.GetColumn()) > 0 })
-	return cells[start:end]
-}
-
 // isCellMissing reports whether staged is neither among the stored versions of its column, nor superseded or expired.
-func (s *stager) isCellMissing(staged client.Cell, versions []client.Cell) bool {
-	newerCount, isFound := slices.BinarySearchFunc(versions, staged, compareCells)
-	if isFound {
-		return !bytes.Equal(versions[newerCount].Value, staged.Value)
+// It returns errStopped if staged has row.ServerTimestamp, and a stored version has one of uploadTimestamps.
+func (s *stager) isCellMissing(cursors *tableCursors, key []byte, staged client.Cell, uploadTimestamps []int64) (bool, error) {
+	if staged.Timestamp != row.ServerTimestamp {
+		var isFound, hasOtherValue bool
+		newerCount, err := cursors.visitVersions(key, staged, staged.Timestamp, func(version *client.Cell) {
+			if version.Timestamp == staged.Timestamp {
+				isFound, hasOtherValue = true, !bytes.Equal(version.Value, staged.Value)
+			}
+		})
+		return hasOtherValue || !isFound && s.isRetained(staged, newerCount), err
 	}
+	timestamp, newerCount, isFound := uploadTimestamps[len(uploadTimestamps)-1], 0, false
+	_, err := cursors.visitVersions(key, staged, slices.Min(uploadTimestamps), func(version *client.Cell) {
+		isFound = isFound || slices.Contains(uploadTimestamps, version.Timestamp)
+		if version.Timestamp > timestamp {
+			newerCount++
+		}
+	})
+	if isFound && err == nil {
+		return false, errStopped
+	}
+	staged.Timestamp = timestamp
+	return s.isRetained(staged, newerCount), err
+}
+
+// isRetained reports whether the family of staged keeps it behind newerCount versions.
+func (s *stager) isRetained(staged client.Cell, newerCount int) bool {
 	return !slices.ContainsFunc(s.info.Families, func(family client.Family) bool {
 		return family.Name == string(staged.Family) && ((family.MaxVersions > 0 && newerCount >= family.MaxVersions) ||
 			(family.TTL > 0 && newerCount >= family.MinVersions && staged.Timestamp < s.startTime.Add(-family.TTL).UnixMicro()))

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -20,14 +21,18 @@ type tableScanner struct {
 	table     *client.Table
 	selection client.Selection
 	keyTimes  client.TimeRange
+	// maxCellCount, unless zero, is the number of cells from which a row counts as wide although it fits a reply.
+	maxCellCount uint32
 	// visitRow must not retain the row.
 	visitRow func(client.Row) error
 }
 
 func (s *tableScanner) scanRange(ctx context.Context, keys client.Range) error {
 	keys.Start = bytes.Clone(keys.Start)
+	selection := s.selection
+	selection.MaxCells = cmp.Or(s.maxCellCount, selection.MaxCells)
 	for isSearching := false; ; isSearching = !isSearching {
-		options := client.ScanOptions{Selection: &s.selection, KeyTimes: s.keyTimes}
+		options := client.ScanOptions{Selection: &selection, KeyTimes: s.keyTimes}
 		if isSearching { // A page fails as a whole, so only single-row pages locate the row.
 			options.PageRows, options.Limit = 1, maxSingleRowPageCount
 		}
@@ -37,7 +42,12 @@ func (s *tableScanner) scanRange(ctx context.Context, keys client.Range) error {
 			if err != nil {
 				break
 			}
-			if err := s.visitRow(next); err != nil {
+			if reachesCellLimit(next, s.maxCellCount) {
+				err = s.readWideRow(ctx, next.Key)
+			} else {
+				err = s.visitRow(next)
+			}
+			if err != nil {
 				return err
 			}
 			keys.Start = row.AppendSuccessor(keys.Start[:0], next.Key)
@@ -56,6 +66,11 @@ func (s *tableScanner) scanRange(ctx context.Context, keys client.Range) error {
 			keys.Start = row.AppendSuccessor(nil, key)
 		}
 	}
+}
+
+// reachesCellLimit reports whether a read with MaxCells of maxCellCount may have omitted cells of result.
+func reachesCellLimit(result client.Row, maxCellCount uint32) bool {
+	return maxCellCount > 0 && len(result.Cells) >= int(maxCellCount)
 }
 
 func (s *tableScanner) findFirstKey(ctx context.Context, keys client.Range) ([]byte, error) {

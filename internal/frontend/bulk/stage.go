@@ -32,6 +32,7 @@ type stager struct {
 	startTime time.Time
 	fileNames []string
 	rows      spool.Spool
+	wideRows  wideRowSorter
 	result    ImportResult
 	// parts are adjacent key ranges of about equal size.
 	parts []client.Range
@@ -70,32 +71,54 @@ func (s *stager) stageSources(ctx context.Context, sources []Source) error {
 	if err := s.rows.FinishRuns(); err != nil {
 		return err
 	}
-	return s.checkParts(ctx)
+	if err := s.checkParts(ctx); err != nil {
+		return err
+	}
+	return s.checkWideRows(ctx)
 }
 
-// checkParts divides the rows into parts, and returns the conflict with the lowest key.
+// checkParts divides the rows into parts, and returns the conflict with the lowest key. It leaves
+// the rows above maxAssembledRowBytes to checkWideRows.
 func (s *stager) checkParts(ctx context.Context) (err error) {
 	roundCount := s.rows.GetSize()/(maxWorkerCount*maxPartBytes) + 1
 	s.parts, err = s.rows.DivideKeys(int(min(s.rows.GetSize()/minPartBytes, roundCount*maxWorkerCount)))
 	if err != nil {
 		return err
 	}
-	outcomes := make([]partOutcome, len(s.parts))
+	return s.runChecks(len(s.parts), func(index int) partOutcome { return s.checkPart(ctx, s.parts[index]) })
+}
+
+// checkWideRows sorts the cells of s.wideRows, and returns the conflict with the lowest key.
+func (s *stager) checkWideRows(ctx context.Context) error {
+	if err := s.wideRows.sortRows(ctx, &s.rows); err != nil {
+		return err
+	}
+	return s.runChecks(len(s.wideRows.keys), func(rowIndex int) partOutcome {
+		checker := s.newDuplicateChecker()
+		err := checker.checkWideRow(ctx, &s.wideRows, rowIndex)
+		return partOutcome{hasRepeatedCell: checker.hasRepeatedCell, retention: checker.retention, err: err}
+	})
+}
+
+// runChecks adds the outcomes of checkCount concurrent checks to s, and returns the error with the lowest index.
+func (s *stager) runChecks(checkCount int, runCheck func(index int) partOutcome) error {
+	outcomes := make([]partOutcome, checkCount)
 	var group errgroup.Group
 	group.SetLimit(getWorkerCount())
-	for index, keys := range s.parts {
+	for index := range outcomes {
 		group.Go(func() error {
-			outcomes[index] = s.checkPart(ctx, keys)
+			outcomes[index] = runCheck(index)
 			return nil
 		})
 	}
-	err = group.Wait()
+	err := group.Wait()
 	for _, outcome := range outcomes {
 		s.result.RowCount, err = s.result.RowCount+outcome.keyCount, cmp.Or(err, outcome.err)
 		s.rowDigest, s.hasRepeatedCell = s.rowDigest+outcome.rowDigest, s.hasRepeatedCell || outcome.hasRepeatedCell
 		s.result.ExpiredCellCount += outcome.retention.expiredCount
 		s.result.DroppedVersionCount += outcome.retention.droppedCount
 		s.maxRowMemoryBytes = max(s.maxRowMemoryBytes, outcome.maxRowMemoryBytes)
+		s.wideRows.keys = append(s.wideRows.keys, outcome.wideKeys...)
 	}
 	return err
 }
@@ -106,12 +129,17 @@ type partOutcome struct {
 	hasRepeatedCell   bool
 	maxRowMemoryBytes int
 	retention         retentionChecker
+	wideKeys          [][]byte
 	err               error
 }
 
+func (s *stager) newDuplicateChecker() *duplicateChecker {
+	retention := retentionChecker{families: s.info.Families, now: s.startTime, options: &s.options}
+	return &duplicateChecker{allowsConflicts: s.options.OnDuplicate == OnDuplicateLast, fileNames: s.fileNames, retention: retention}
+}
+
 func (s *stager) checkPart(ctx context.Context, keys client.Range) partOutcome {
-	checker := duplicateChecker{allowsConflicts: s.options.OnDuplicate == OnDuplicateLast, fileNames: s.fileNames}
-	checker.retention = retentionChecker{families: s.info.Families, now: s.startTime, options: &s.options}
+	checker := s.newDuplicateChecker()
 	var rowDigest, recordIndex uint64
 	var rowMemoryBytes, maxRowMemoryBytes int
 	err := s.rows.VisitRange(keys, func(record []byte, from spool.Origin) error {
@@ -126,7 +154,10 @@ func (s *stager) checkPart(ctx context.Context, keys client.Range) partOutcome {
 		}
 		rowMemoryBytes += estimateAssembledBytes(record)
 		maxRowMemoryBytes = max(maxRowMemoryBytes, rowMemoryBytes)
+		if rowMemoryBytes > maxAssembledRowBytes {
+			checker.deferRow()
+		}
 		return cmp.Or(ctx.Err(), err)
 	})
-	return partOutcome{checker.keyCount, rowDigest, checker.hasRepeatedCell, maxRowMemoryBytes, checker.retention, err}
+	return partOutcome{checker.keyCount, rowDigest, checker.hasRepeatedCell, maxRowMemoryBytes, checker.retention, checker.deferredKeys, err}
 }

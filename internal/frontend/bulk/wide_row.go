@@ -21,9 +21,10 @@ const maxPageCellCount = 1 << 16
 
 // wideRowReader reads one pinned state of a row, in parts that each fit a reply.
 type wideRowReader struct {
-	pinned    *client.PinnedRow
-	selection client.Selection
-	parts     spool.Spool
+	pinned       *client.PinnedRow
+	selection    client.Selection
+	maxCellCount uint32
+	parts        spool.Spool
 }
 
 func (s *tableScanner) readWideRow(ctx context.Context, key []byte) (err error) {
@@ -42,7 +43,8 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 	if err != nil {
 		return err
 	}
-	reader := wideRowReader{pinned: pinned, selection: s.selection}
+	reader := wideRowReader{pinned: pinned, selection: s.selection, maxCellCount: s.maxCellCount}
+	reader.parts.MaxSpillCount = 1
 	defer reader.parts.ReleaseFile()
 	families := extension.ListPinnedFamilies(pinned)
 	for index := 0; index < len(families) && err == nil; index++ {
@@ -106,8 +108,9 @@ func (r *wideRowReader) readColumns(ctx context.Context, columns []client.Cell) 
 	if len(columns) == 1 {
 		return r.readVersions(ctx, selection)
 	}
+	selection.MaxCells = cmp.Or(r.maxCellCount, selection.MaxCells)
 	part, err := r.pinned.Get(ctx, &selection)
-	if errors.Is(err, client.ErrInvalid) {
+	if errors.Is(err, client.ErrInvalid) || reachesCellLimit(part, r.maxCellCount) {
 		if err := r.readColumns(ctx, columns[:len(columns)/2]); err != nil {
 			return err
 		}

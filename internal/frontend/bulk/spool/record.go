@@ -39,19 +39,30 @@ func DecodeRecord(input []byte, result *client.Row) ([]byte, error) {
 	return decoder.GetRest("record")
 }
 
+// MutationSize divides consecutive cells into mutations. The zero MutationSize precedes the first cell.
+type MutationSize struct{ cellCount, byteCount int }
+
+// AddCell reports whether cell begins a further mutation, because it does not fit the current one.
+func (s *MutationSize) AddCell(cell *client.Cell) (beginsMutation bool) {
+	cellBytes := len(cell.Family) + len(cell.Qualifier) + len(cell.Value)
+	if beginsMutation = s.cellCount == row.MaxOperationCount || s.byteCount+cellBytes > row.MaxMutationBytes; beginsMutation {
+		*s = MutationSize{}
+	}
+	s.cellCount, s.byteCount = s.cellCount+1, s.byteCount+cellBytes
+	return beginsMutation
+}
+
 // SplitCells yields consecutive groups of cells that each fit one mutation.
 func SplitCells(cells []client.Cell) iter.Seq[[]client.Cell] {
 	return func(yield func([]client.Cell) bool) {
-		start, byteCount := 0, 0
+		start, size := 0, MutationSize{}
 		for index := range cells {
-			cellBytes := len(cells[index].Family) + len(cells[index].Qualifier) + len(cells[index].Value)
-			if index-start == row.MaxOperationCount || byteCount+cellBytes > row.MaxMutationBytes {
+			if size.AddCell(&cells[index]) {
 				if !yield(cells[start:index]) {
 					return
 				}
-				start, byteCount = index, 0
+				start = index
 			}
-			byteCount += cellBytes
 		}
 		yield(cells[start:])
 	}

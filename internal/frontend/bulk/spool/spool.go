@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -48,6 +49,9 @@ type Visitor func(record []byte, from Origin) error
 // runs in memory and the others in a temporary file. The zero Spool is empty. It takes
 // no record after its first visit. Visits may be concurrent.
 type Spool struct {
+	// MaxSpillCount, unless zero, replaces maxSpillCount.
+	MaxSpillCount int
+
 	pending             Run
 	record, idleEncoded []byte
 	// spills are unfinished, oldest first.
@@ -138,7 +142,7 @@ func (s *Spool) spillFullRun() (err error) {
 		return wrapSpillError(err)
 	})
 	s.spills = append(s.spills, started)
-	if len(s.spills) <= min(maxSpillCount, runtime.GOMAXPROCS(0)) {
+	if len(s.spills) <= min(cmp.Or(s.MaxSpillCount, maxSpillCount), runtime.GOMAXPROCS(0)) {
 		s.pending = Run{make([]byte, 0, RunBytes*9/8), make([]Span, 0, cap(s.pending.Spans))}
 		return nil
 	}
