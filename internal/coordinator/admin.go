@@ -45,6 +45,9 @@ type admin struct {
 	restoreQueues syncutil.Map[uint64, *semaphore.Weighted]
 	// v3Revision is the last result of metastore.Store.LoadV3Revision.
 	v3Revision atomic.Uint64
+	// untrimmedAttributeBytes is the size of the attribute records since the start of their last trim.
+	untrimmedAttributeBytes atomic.Int64
+	attributeTrimRequests   chan struct{}
 }
 
 // executeRequest returns when the operation of request is complete. A repeated

@@ -35,7 +35,9 @@ func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string]
 	}
 	added.UnixMicroseconds = now.ClusterMicroseconds
 	table.AttributeChanges = append(table.AttributeChanges, added)
-	return []*metastore.Entry{newAttributeRecord(table.Id, added)}, nil
+	record := newAttributeRecord(table.Id, added)
+	a.countAttributeRecord(record)
+	return []*metastore.Entry{record}, nil
 }
 
 // recordPromotion sets pb.Table.UnprotectedCopyEndTime if alter promotes table.

@@ -8,7 +8,9 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -19,6 +21,8 @@ const (
 	attributeRecordPrefix = "attribute-change/"
 	// maxAttributeRecordBytes bounds the keys and values of all tables together.
 	maxAttributeRecordBytes = 32 << 20
+	// maxUntrimmedAttributeBytes of new records start a trim before recordTrimInterval has passed.
+	maxUntrimmedAttributeBytes = maxAttributeRecordBytes / 4
 )
 
 func formatAttributePrefix(tableID uint64) string {
@@ -52,6 +56,26 @@ func (a *admin) loadAttributeChanges(ctx context.Context, table *pb.Table) (chan
 	}
 	slices.Reverse(changes)
 	return changes, nil
+}
+
+func (a *admin) countAttributeRecord(record *metastore.Entry) {
+	if a.untrimmedAttributeBytes.Add(int64(len(record.Key)+len(record.Value))) >= maxUntrimmedAttributeBytes {
+		syncutil.SendSignal(a.attributeTrimRequests)
+	}
+}
+
+// runAttributeTrims returns when the term ends.
+func (a *admin) runAttributeTrims() {
+	for {
+		select {
+		case <-a.attributeTrimRequests:
+		case <-time.After(recordTrimInterval):
+		case <-a.termCtx.Done():
+			return
+		}
+		a.untrimmedAttributeBytes.Store(0)
+		a.trimAttributeRecords()
+	}
 }
 
 func (a *admin) trimAttributeRecords() {

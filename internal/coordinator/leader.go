@@ -64,6 +64,7 @@ func newLeader(ctx context.Context, c *Coordinator) *leader {
 		termCtx: ctx, coordinators: c.config.Coordinators, logger: logger, tracker: c.tracker, store: c.store, kv: c.config.Metastore,
 		pool: c.pool, logs: c.logs, timeKeeper: c.timeKeeper, events: events, caller: caller, sampler: sampler, transitions: transitions,
 		loads: loads, recovery: recovery, balancer: balancer, status: status, serverStateLock: semaphore.NewWeighted(1),
+		attributeTrimRequests: make(chan struct{}, 1),
 	}
 	return &leader{
 		name: c.config.Name, tracker: c.tracker, timeKeeper: c.timeKeeper, tasks: tasks, events: events,
@@ -74,7 +75,7 @@ func newLeader(ctx context.Context, c *Coordinator) *leader {
 // runTerm reconciles until the term ends, and then waits for its tasks.
 func (l *leader) runTerm() {
 	l.events.recordEvent("lead", "", "%s is the leader", l.name)
-	for _, runLoop := range []func(){l.health.runDecisions, l.balancer.runPasses, l.admin.trimRecords, l.status.recordTraffic, l.events.persistEvents} {
+	for _, runLoop := range []func(){l.health.runDecisions, l.balancer.runPasses, l.admin.trimRecords, l.admin.runAttributeTrims, l.status.recordTraffic, l.events.persistEvents} {
 		l.tasks.goroutines.Go(runLoop)
 	}
 	for l.tasks.ctx.Err() == nil {

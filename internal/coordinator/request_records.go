@@ -121,7 +121,7 @@ func resolveOnce[Message any, Resolution interface {
 	return stored, err
 }
 
-// trimRecords deletes the old records of requests, of the audit log and of changed attributes, until the term ends.
+// trimRecords deletes the old records of requests and of the audit log, until the term ends.
 func (a *admin) trimRecords() {
 	// Records have no time. Those up to oldRevision were stored before oldTime.
 	oldRevision, oldTime := a.tracker.getRevision(), time.Now()
@@ -129,7 +129,6 @@ func (a *admin) trimRecords() {
 		for _, prefix := range auditPrefixes {
 			a.deleteRecords(prefix, func(_ *metastore.Entry, newerCount int) bool { return newerCount >= maxAuditRecordCount })
 		}
-		a.trimAttributeRecords()
 		if time.Since(oldTime) >= requestRetention {
 			a.expireRequests(oldRevision, recordTrimInterval)
 			oldRevision, oldTime = a.tracker.getRevision(), time.Now()
