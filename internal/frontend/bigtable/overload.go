@@ -119,6 +119,10 @@ func (c *overloadControl) shouldShed(current load, isRead bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
+	// Otherwise up to maxCallCount calls would be admitted after each refused backlog, and expire in the run queue.
+	if current.isLate() && current.readDelay+current.earlierReadDelay > maxSheddingDelay && current.callCount >= maxSheddingCallCount {
+		c.reads.sheddingEnd = now.Add(sheddingDuration)
+	}
 	if !c.reads.shouldShed(current, now) {
 		return false
 	}

@@ -108,3 +108,29 @@ func TestShedWriteHasAnUnknownOutcomeAndAnAttemptWithACookiePasses(t *testing.T)
 		requireStatus(t, codes.Unknown, "expected a value from a gateway", f.mutateRow(metadata.AppendToOutgoingContext(t.Context(), cookieHeader, "x"), "k2", putText))
 	})
 }
+
+func TestLateReadAmongManyCallsLimitsTheReadsInProgress(t *testing.T) {
+	const timeout = time.Second
+	busy := load{callCount: maxSheddingCallCount, timeout: timeout}
+	for name, testCase := range map[string]struct {
+		evidence  load
+		isLimited bool
+	}{
+		"late among many calls": {load{callCount: maxSheddingCallCount, readDelay: timeout, timeout: timeout}, true},
+		"late among few calls":  {load{callCount: maxSheddingCallCount - 1, readDelay: timeout, timeout: timeout}, false},
+		"delayed but not late":  {load{callCount: fullCallCount, readDelay: timeout / 2, timeout: timeout}, false},
+		"a very short timeout":  {load{callCount: fullCallCount, readDelay: maxSheddingDelay, timeout: maxSheddingDelay}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var control overloadControl
+			control.shouldShed(testCase.evidence, true)
+			for range sheddingDuration / time.Second {
+				require.Equal(t, testCase.isLimited, control.shouldShed(busy, true), name)
+				require.False(t, control.shouldShed(busy, false), "%s: a write is shed", name)
+				require.False(t, control.shouldShed(load{callCount: maxSheddingCallCount - 1, timeout: timeout}, true), name)
+				time.Sleep(time.Second)
+			}
+			require.False(t, control.shouldShed(busy, true), name)
+		})
+	}
+}
