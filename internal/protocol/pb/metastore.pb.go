@@ -612,9 +612,13 @@ type GateRequest struct {
 	// Report: the revision whose checksum the caller needs, or zero.
 	ChecksumRevision int64 `protobuf:"varint,10,opt,name=checksum_revision,json=checksumRevision,proto3" json:"checksum_revision,omitempty"`
 	// Report: bytes that make a probe exceed the link's MTU.
-	Padding       []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Padding []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Admission: the latest position that the caller has served, or zero. The
+	// leader's history must contain it. Up to release 0.6.0, it is ignored.
+	ServedEpochId  uint64 `protobuf:"fixed64,12,opt,name=served_epoch_id,json=servedEpochId,proto3" json:"served_epoch_id,omitempty"`
+	ServedRevision int64  `protobuf:"varint,13,opt,name=served_revision,json=servedRevision,proto3" json:"served_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GateRequest) Reset() {
@@ -722,6 +726,20 @@ func (x *GateRequest) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *GateRequest) GetServedEpochId() uint64 {
+	if x != nil {
+		return x.ServedEpochId
+	}
+	return 0
+}
+
+func (x *GateRequest) GetServedRevision() int64 {
+	if x != nil {
+		return x.ServedRevision
+	}
+	return 0
 }
 
 // GateReport is one coordinator's state in the start gate.
@@ -1381,7 +1399,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x04 \x01(\tR\tmachineId\"O\n" +
 	"\x0fCoordinatorList\x12<\n" +
-	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\xfa\x02\n" +
+	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\xcb\x03\n" +
 	"\vGateRequest\x12<\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
@@ -1394,7 +1412,9 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\x12+\n" +
 	"\x11checksum_revision\x18\n" +
 	" \x01(\x03R\x10checksumRevision\x12\x18\n" +
-	"\apadding\x18\v \x01(\fR\apadding\"\xfb\a\n" +
+	"\apadding\x18\v \x01(\fR\apadding\x12&\n" +
+	"\x0fserved_epoch_id\x18\f \x01(\x06R\rservedEpochId\x12'\n" +
+	"\x0fserved_revision\x18\r \x01(\x03R\x0eservedRevision\"\xfb\a\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +

@@ -64,6 +64,9 @@ func (m *Member) admitLearner(ctx context.Context, request *pb.GateRequest) (*pb
 		if !admitsSlot(m.getReport(), request.SeedTerm) {
 			return rpc.Errorf(rpc.CodeUnavailable, "%s has not promised the term of a group that does not serve yet", caller.Name)
 		}
+		if err := checkServedPosition(ctx, leader, request); err != nil {
+			return err
+		}
 		if err := m.assignSlot(ctx, metastore.NewStore(leader), request); err != nil {
 			return err
 		}

@@ -21,6 +21,15 @@ var checkpointNames = []string{"v1-checkpoint-a", "v1-checkpoint-b"}
 const checkpointHashBytes = 8
 
 func (d disk) writeCheckpoint(directory string, checkpoint *pb.MetastoreCheckpoint) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return d.writeCheckpointInto(root, checkpoint)
+}
+
+func (d disk) writeCheckpointInto(root *os.Root, checkpoint *pb.MetastoreCheckpoint) error {
 	checkpoint.CoordinatorName = d.coordinatorName
 	content, err := proto.Marshal(checkpoint)
 	if err != nil {
@@ -28,7 +37,7 @@ func (d disk) writeCheckpoint(directory string, checkpoint *pb.MetastoreCheckpoi
 	}
 	content = binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content))
 	for _, name := range checkpointNames {
-		if err := overwriteFile(filepath.Join(directory, name), content); err != nil {
+		if err := overwriteFile(root, name, content); err != nil {
 			return err
 		}
 	}
@@ -36,8 +45,8 @@ func (d disk) writeCheckpoint(directory string, checkpoint *pb.MetastoreCheckpoi
 }
 
 // overwriteFile reuses the blocks of an existing file, so that it succeeds on a full disk.
-func overwriteFile(path string, content []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
+func overwriteFile(root *os.Root, name string, content []byte) error {
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
 	if err != nil {
 		return err
 	}

@@ -97,13 +97,14 @@ func (m *Member) startVoter(ctx context.Context, log verifiedLog, damage error) 
 		stopped.UnverifiedTerm, stopped.UnverifiedIndex = stale.log.findLastWrite()
 	}
 	m.gate.setStopped(stopped)
+	position := m.disk.readServedPosition(log)
 	for interval := minPollInterval; ; interval = min(interval+time.Millisecond, maxPollInterval) {
 		answers := m.pollUntilLeader(ctx)
 		blockers, promisedTerm := answers.describeWait(), answers[m.slot].report.PromisedTerm
 		if impairment := m.diskProbe.GetImpairment(); impairment != "" {
 			blockers = []string{answers[m.slot].describeSlot("cannot join: " + impairment)}
 		} else if leader := answers.findLeader(); leader != nil && admitsSlot(leader.report, promisedTerm) {
-			admission, err := m.requestAdmission(ctx, leader.coordinator, promisedTerm)
+			admission, err := m.requestAdmission(ctx, leader.coordinator, promisedTerm, position)
 			if err == nil {
 				lastVoter := m.gate.getLastVoter()
 				if err := m.gate.leaveGate(promisedTerm); err != nil {
@@ -211,9 +212,9 @@ func (m *Member) seedGroup(ctx context.Context, log verifiedLog, answers pollRes
 	return seed, nil
 }
 
-func (m *Member) requestAdmission(ctx context.Context, leader *pb.Coordinator, promisedTerm uint64) (*pb.Admission, error) {
+func (m *Member) requestAdmission(ctx context.Context, leader *pb.Coordinator, promisedTerm uint64, position metastore.Position) (*pb.Admission, error) {
 	request := m.newRequest()
-	request.SeedTerm = promisedTerm
+	request.SeedTerm, request.ServedEpochId, request.ServedRevision = promisedTerm, position.EpochID, position.Revision
 	m.gate.dropProof()
 	return callLeader(ctx, m, leader, admitProcedure.Call, request)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ type instance struct {
 	etcd      *embed.Etcd
 	server    *etcdserver.EtcdServer
 	directory string
+	// root is directory as of the start. A disk that is mounted later may have another database at that path.
+	root *os.Root
 	// closeRaftPort ends serveRaftPort.
 	closeRaftPort func()
 	// leaderContext ends when the leader changes or the instance stops.
@@ -91,13 +94,17 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), listener.Close())
+		return nil, errors.Join(fmt.Errorf("start etcd in %s: %w", directory, err), listener.Close(), root.Close())
 	}
 	i := &instance{
 		closeRaftPort: serveRaftPort(etcd, listener), etcd: etcd, server: etcd.Server, directory: directory, backgroundSlots: make(chan struct{}, maxBackgroundTxnCount),
-		disk: m.disk, scrubRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1),
+		root: root, disk: m.disk, scrubRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1),
 		applyVerifier: applyVerifier{server: etcd.Server},
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
@@ -272,5 +279,6 @@ func (i *instance) stopServer() {
 	i.server.HardStop()
 	i.workers.Wait()
 	i.closeRaftPort()
+	_ = i.root.Close()
 	go i.etcd.Close()
 }

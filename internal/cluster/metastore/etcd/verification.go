@@ -292,7 +292,7 @@ func (i *instance) updateCheckpoint(ctx context.Context) error {
 	if err != nil || checkpoint.AppliedIndex == i.checkpointIndex.Load() {
 		return err
 	}
-	if err := i.disk.writeCheckpoint(i.directory, checkpoint); err != nil {
+	if err := i.disk.writeCheckpointInto(i.root, checkpoint); err != nil {
 		return err
 	}
 	i.checkpointIndex.Store(checkpoint.AppliedIndex)
@@ -321,5 +321,5 @@ func (i *instance) discardCheckpoint(damage error) error {
 	_ = i.stopIfDamaged(damage)
 	i.checkpointMutex.Lock()
 	defer i.checkpointMutex.Unlock()
-	return i.disk.writeCheckpoint(i.directory, &pb.MetastoreCheckpoint{})
+	return i.disk.writeCheckpointInto(i.root, &pb.MetastoreCheckpoint{})
 }

@@ -22,6 +22,7 @@ func (m *Member) runVoter(ctx context.Context, voter *instance) error {
 	var maintenance sync.WaitGroup
 	maintenance.Go(func() { m.maintainGroup(maintenanceCtx, voter) })
 	maintenance.Go(func() { m.monitorLinks(maintenanceCtx, voter) })
+	maintenance.Go(func() { m.storePositions(maintenanceCtx, voter) })
 	err := m.superviseVoter(ctx, voter)
 	stopMaintenance()
 	maintenance.Wait()
