@@ -13,8 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/metrics"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore/etcd"
 	"github.com/kobalt-grid/regiondb/internal/coordinator"
@@ -27,6 +29,8 @@ import (
 
 // releaseCheckTimeout bounds the delay that an unreachable coordinator adds to the start of another.
 const releaseCheckTimeout = 250 * time.Millisecond
+
+const directoryCheckInterval = time.Second
 
 type coordinatorFlags struct {
 	nodeFlags
@@ -96,6 +100,7 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	hasDirectoryChanged := vfs.WatchDirectory(f.dataDirectory)
 	listener, err := network.Listen(f.peerListen)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
@@ -133,10 +138,19 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 		Cluster: node, CheckHealth: checkHealth,
 		Metrics: prometheus.Gatherers{metrics.NewRegistry(node.SampleMetrics), prometheus.GathererFunc(metrics.GatherEtcdMetrics)},
 	})
-	if err := member.Run(node.GetContext()); err != nil || ctx.Err() != nil {
+	runContext, stopMember := context.WithCancelCause(node.GetContext())
+	defer stopMember(nil)
+	go func() { // etcd's open files would stay in the former directory.
+		for clock.Sleep(runContext, directoryCheckInterval) {
+			if hasDirectoryChanged() {
+				stopMember(fmt.Errorf("%s is on another disk than at the start, as after a mount: start the coordinator again", f.dataDirectory))
+			}
+		}
+	}()
+	if err := member.Run(runContext); err != nil || ctx.Err() != nil {
 		return err
 	}
-	return context.Cause(node.GetContext())
+	return context.Cause(runContext)
 }
 
 func (f *coordinatorFlags) parseMembers(process *nodeProcess) ([]*pb.Coordinator, error) {
