@@ -1,43 +1,63 @@
-# K25: stale reads after a suspend
+# K25: stale reads after a frozen clock
 
-Status: open under default settings, for a virtual machine whose clocks are frozen. `--confirm-reads` fixes it, but overloads a busy cluster. It cannot happen after a suspend.
+Status: fixed
 
 **Found by** an independent model tester, known-a-f.
 
-**Suspicion.** A lease counts suspended time only after the wall clock has moved against the monotonic one, and the only test injects its measurement.
-
-**Proof.** Linux accounts for a suspend in one function, `__timekeeping_inject_sleeptime` in `kernel/time/timekeeping.c`. It adds the same interval to the wall clock and to the offset of `CLOCK_BOOTTIME`, and leaves `CLOCK_MONOTONIC` alone. So whenever the boot clock has counted a suspend, the next `GetUptime` sees the difference, and measures before it returns. The lease check uses that value.
-
-The real measurement was checked in a time namespace whose boot clock was 100 s ahead: it returned 100 s, and zero outside. No machine was suspended.
-
-A virtual machine that resumes with all its clocks frozen gives no process any sign. That is outside the [assumption](../docs/guarantees.md#assumptions) that monotonic clocks run while a process is stopped.
-
-## A frozen clock
-
 **Symptom.** A virtual machine resumes from a memory snapshot, or from a pause that froze its clock. Until its lease ends by its own clock, or a reply ends it, it answers reads of a region that has had another owner meanwhile. That is 50 to 100 ms on a calm network. No machine was frozen, so this is known only from the code.
 
-**A server cannot decide alone.** Take one run in which the machine never stops, and one in which it is frozen between two instructions for a minute. In both, the same get then arrives, and the process reads the same clocks and memory. It must answer alike, or ask another machine first. Writes already do, even those whose condition fails.
+The report suspected a suspend, which is safe. Linux adds a suspend to the wall clock and to `CLOCK_BOOTTIME` in one function, `__timekeeping_inject_sleeptime`, so the next `GetUptime` sees the difference and measures it. In a time namespace whose boot clock was 100 s ahead, the measurement returned 100 s.
 
-**Fix.** With `--confirm-reads`, a read waits until the other replicas of one open segment have said that the log is not sealed, in answer to a message that followed the read's arrival. After a tick without that, a majority of the coordinators serves too. Concurrent reads share messages. The message is an ordinary heartbeat without a lease, so nodes of 0.6.0 answer it.
+**Cause.** A server cannot decide alone. Take one run in which the machine never stops, and one in which it is frozen between two instructions for a minute. In both, the same get then arrives, and the process reads the same clocks and memory. It must answer alike, or ask another machine first. Writes already do, even those whose condition fails.
 
-**Cost.** Three alternating runs each on an idle machine with 32 cores. Both workloads had fewer readings and measured 16 s, with one fault.
+## Fix
 
-| | Lease alone | Confirmed |
-| --- | --- | --- |
-| `kobalt-tenth`: median get, ms | 0.19 to 0.22 | 0.76 to 0.96 |
-| Its calm p99, ms | 0.84 to 1.2 | 2.0 to 3.9 |
-| Its servers' cores | 3.8 to 4.2 | 11.7 to 12.7 |
-| `national-slice`: gets a second, of 126,667 | All | 89,191 to 110,233 |
-| Its median get, ms | 0.54 to 0.77 | 1,696 to 5,538 |
-| Its longest read after the crash, s | 0.04 to 0.10 | 11 to 30 |
-| Its failed requests | 0 | 0, 0 and 34,455 |
+No answer that rests on the lease leaves the server until a quorum of the lease has answered a message that followed the request. That covers every read and its errors, a refusal for a missing right, a table's description from the leased catalog, and the search for rows of deletion protection. That search had checked no lease at all, so even a server that was only cut off answered it.
 
-**Why it is off.** It was built and tested as the default. At the national load that is an outage without any fault, and an upgrade would bring it to a running cluster. That bug is worse than a stale read after a frozen clock. The hot-row test of the balancer also failed once with it, which was not traced. 100 simulation seeds passed with it.
+- A read runs in the event loop as before. Its connection holds the encoded reply, and one confirmation releases all that wait. A queued read is confirmed while it works.
+- One round is in flight, to the two other replicas of one segment. They answer without a goroutine, and neither side takes the mutex of the heartbeats.
+- A replica is late after 2 ms plus four mean round trips. The server then asks the other segment. While every segment has a late or failed replica, it asks the coordinators without a delay.
+- The grant of a heartbeat that followed the read counts too. So wherever the lease is renewed, even by datagrams alone, reads go on.
+- Held replies are charged to the memory budget. A connection pauses at 1 MiB of them, or at 64 KiB once the server has 8 MiB.
 
-**Left to try.** Each confirmed read leaves the event loop for a goroutine, and asks the replicas of both segments. Answering in the loop and holding the replies until a shared confirmation should cost far less. It would still double a read's round trips.
+The message is an ordinary heartbeat without a lease, so nodes of 0.6.0 answer it, and clients see no change. `--confirm-reads=false` restores the old behavior, except that deletion protection then waits for a valid lease.
 
-**Wrong guess.** The first build sent its requests as heartbeats with the current time. They overtook the datagrams, which then counted as replays, so the silence timeout rose and a failover took 1.2 to 1.5 s.
+## Cost
 
-**Considered.** The wall clock is frozen too, until NTP steps it. The hypervisor's generation id arrives at no defined time, and a pause does not change it. With the caller's monotonic time in each request, only new and idle connections would need a confirmation; but a gateway on the frozen machine would still get stale reads.
+`national-slice --tls` with 12 readings a meter, measured for 16 s with one crash. Three alternating runs each on a machine with 32 cores. The last column is from an earlier comparison.
 
-**Tests.** `TestConfirmingServerAnswersNothingFromItsLeaseAlone`, `TestConfirmationNeedsALaterAnswerOfAQuorum`, `TestSealedReplicaConfirmsNothing` and three mutants. `TestLeaseOnAFrozenClockEndsBeforeItsConfirmedExpiry` checks the default, and is expected to fail.
+| | Lease alone | Held replies | First fix |
+| --- | --- | --- | --- |
+| Gets a second, of 126,667 | All | All | 89,191 to 110,233 |
+| Failed requests | 0 | 0 | 0, 0 and 34,455 |
+| Servers' cores | 11.2 to 11.4 | 11.9 to 12.1 | |
+| Median get, ms | 0.54 to 0.64 | 1.9 to 2.2 | 1,696 to 5,538 |
+| Calm read p99, ms | 4.0 to 6.3 | 8.0 to 8.8 | |
+| Reads over 10 ms, of 2.7 million | 6,910 to 32,118 | 17,501 to 34,824 | |
+| Longest read at the crash, ms | 38 to 86 | 41 to 55 | 11,000 to 30,000 |
+
+So the read p99 of a busy cluster nearly doubles. The probable reason is that a busy server polls its peer sockets only about once a millisecond, on both sides of the round trip.
+
+A lightly loaded server shares few rounds, so its CPU time rises more. One pair of `kobalt-tenth` took 3.9 and 6.5 cores; the host disturbed the second run too much for its latencies to count. The first fix took 11.7 to 12.7.
+
+Gets a second of one client in a closed loop, with three servers on six cores of a shared machine. Each figure is one run of 1 s:
+
+| Callers and value | Lease alone | Confirmed | Confirmed, with a dead server |
+| --- | --- | --- | --- |
+| 1, 100 bytes | 10,200 and 11,100 | 4,500 | 2,200 |
+| 256, 100 bytes | 160,000 and 167,000 | 191,000 | 191,000 |
+| 64, 20 kB | 27,900 and 31,100 | 27,400 | 29,700 |
+
+With a dead server of three, the coordinators confirm. With paused coordinators, the figures were those of the healthy cluster. Across a network, each read takes one to two further round trips between servers; that was not measured.
+
+## Rejected
+
+- **The first fix** (ddf16e0f) moved each read to a goroutine, and asked the replicas of both segments under the mutex of the heartbeats. It was an outage at the national load, so it stayed off. Its first build sent heartbeats with the current time. They overtook the datagrams, which then counted as replays, and a failover took 1.2 to 1.5 s.
+- **64 KiB of held replies for each connection**, the bound of unread ones. One client then got 8,000 to 14,300 values of 20 kB a second.
+- **Four rounds in flight, and a spare processor for the sockets.** Together they had a median of 2.5 ms and a calm p99 of 11.5 ms in one run: no gain. The host withheld 57 to 107 CPU seconds from the three runs of each alone, which had a p99 of 49 to 399 ms, but no failed request or false failover. The code is in the commit "Overlap the rounds of confirmations", and the next one removes it.
+- **The caller's monotonic time in each request.** Only new and idle connections would need a confirmation. But a gateway on the frozen machine would still get stale reads, and old clients need a cheap confirmation anyway.
+- **The wall clock** is frozen too, until NTP steps it. **The hypervisor's generation id** arrives at no defined time, and a pause does not change it.
+
+## Tests
+
+`confirmed_reads_test.go` in `internal/server`, `confirmation_test.go` and `frozen_clock_test.go` in `internal/cluster/lease`, `held_replies_test.go` in `internal/network/rpc`, and nine mutants.

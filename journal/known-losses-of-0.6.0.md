@@ -1,6 +1,6 @@
 # The known losses and wrong answers of 0.6.0
 
-**Decision.** Each loss or wrong answer that the manual or the journal of 0.6.0 assumed away was read again. It is fixed, or has a proof and a test that is expected to fail, or breaks no promise. The exception is [a frozen clock](bug-K25-suspend.md), whose fix is off by default. All of this is a model's work.
+**Decision.** Each loss or wrong answer that the manual or the journal of 0.6.0 assumed away was read again. It is fixed, or has a proof and a test that is expected to fail, or breaks no promise. All of this is a model's work.
 
 ## No fix exists
 

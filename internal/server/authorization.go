@@ -90,7 +90,12 @@ func (s *Server) authorizeClient(call *rpc.Call, required requirement) error {
 	if err != nil {
 		return err
 	}
-	return s.authorizeTarget(call.GetIdentity(), &target, right)
+	current := s.current.Load()
+	err = s.authorizeTarget(call.GetIdentity(), &target, right)
+	if err != nil && rpc.GetCode(err) == rpc.CodePermissionDenied && target.TableID != clientrpc.SystemTableID {
+		s.holdReply(call, current) // Only the lease shows that no grant is missing.
+	}
+	return err
 }
 
 // authorizeTarget refuses for good only if the server cannot have missed a grant. A grant

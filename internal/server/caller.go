@@ -40,8 +40,8 @@ type caller struct {
 	// validatedOwner, unless nil, was the only owner of its regions at an instant after
 	// the request arrived. The request takes effect there, even if the lease has lapsed since.
 	validatedOwner *incarnation
-	// needsConfirmation is Config.ConfirmsReads for a read. A write needs none: even a failed condition is logged.
-	needsConfirmation bool
+	// readOwner, unless nil, receives the incarnation that admits a read. The concurrent entries of a batch share it.
+	readOwner *atomic.Pointer[incarnation]
 	// isRedirected is set once an entry of the batch has received the changed routes.
 	isRedirected bool
 }

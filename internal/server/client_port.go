@@ -101,12 +101,8 @@ func (s *Server) isFollowingCatalog() bool {
 // getConfirmedCatalog is getLeasedCatalog for an answer that no region admits.
 func (s *Server) getConfirmedCatalog() (snapshot *catalog.Snapshot, isLeased bool) {
 	current := s.current.Load()
-	if snapshot, isLeased = s.getLeasedCatalog(); !isLeased || !s.config.ConfirmsReads {
-		return snapshot, isLeased
-	}
-	ctx, cancel := context.WithTimeout(current.ctx, regionWaitTimeout)
-	defer cancel()
-	return snapshot, current.lease.WaitUntilConfirmed(ctx) == nil
+	snapshot, isLeased = s.getLeasedCatalog()
+	return snapshot, isLeased && s.waitForOwnership(current.ctx, current) == nil
 }
 
 // synchronizeCatalog waits until the replica has every committed change.

@@ -3,7 +3,6 @@ package server_test
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -12,9 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
+
+// runWithAndWithoutConfirmation is for a test of the lease itself, whose defects a confirmation would hide.
+func runWithAndWithoutConfirmation(t *testing.T, test func(*testing.T, *fixture)) {
+	for _, trustsLease := range []bool{false, true} {
+		t.Run(fmt.Sprint("trustsLease=", trustsLease), func(t *testing.T) {
+			runCluster(t, memcluster.Options{ConfigureServer: func(config *server.Config) { config.TrustsLease = trustsLease }}, test)
+		})
+	}
+}
 
 // For 20 ms after a cut, the owner's lease is valid by its clock, as it is after a freeze of any length.
 func TestConfirmingServerAnswersNothingFromItsLeaseAlone(t *testing.T) {
@@ -22,6 +33,10 @@ func TestConfirmingServerAnswersNothingFromItsLeaseAlone(t *testing.T) {
 	for name, call := range map[string]func(context.Context, *client.Table) error{
 		"get": func(ctx context.Context, table *client.Table) error {
 			_, err := table.Get(ctx, []byte("a"), nil)
+			return err
+		},
+		"batch of gets": func(ctx context.Context, table *client.Table) error {
+			_, err := table.MultiGet(ctx, slices.Repeat([][]byte{[]byte("a")}, 100), nil)
 			return err
 		},
 		"count": func(ctx context.Context, table *client.Table) error {
@@ -39,14 +54,12 @@ func TestConfirmingServerAnswersNothingFromItsLeaseAlone(t *testing.T) {
 	} {
 		for _, confirmsReads := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s,confirmsReads=%t", name, confirmsReads), func(t *testing.T) {
-				options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.ConfirmsReads = confirmsReads }}
+				options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.TrustsLease = !confirmsReads }}
 				runCluster(t, options, func(t *testing.T, f *fixture) {
 					f.mutateRow(newPut("a", "1"))
 					time.Sleep(time.Second)
 					require.NoError(t, call(t.Context(), f.table))
-					owner := f.findOwner("a")
-					peers := slices.DeleteFunc(slices.Collect(maps.Keys(f.Servers)), func(name string) bool { return name == owner })
-					f.Fabric.Partition([]string{owner}, append(peers, coordinatorNames...))
+					f.cutFromNodes(f.findOwner("a"))
 					ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 					defer cancel()
 					isLogged := strings.HasPrefix(name, "failed condition")
@@ -56,4 +69,34 @@ func TestConfirmingServerAnswersNothingFromItsLeaseAlone(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRefusalForAMissingRightNeedsAConfirmedLease(t *testing.T) {
+	runSecuredCluster(t, func(t *testing.T, f *securedFixture) {
+		connection, request := f.connectAsBilling(), encodeGet(f.newTarget("a"))
+		require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, rpc.MethodGet, request)))
+		f.cutFromNodes(f.findOwner("a"))
+		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(f.callMethod(connection, rpc.MethodGet, request)))
+	})
+}
+
+func TestFormerOwnerFindsNoRowForDeletionProtection(t *testing.T) {
+	runWithAndWithoutConfirmation(t, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("a", "1"))
+		owner := f.findOwner("a")
+		snapshot := f.Servers[owner].GetCatalog()
+		route := snapshot.FindTargetRoute(f.newTarget("a"))
+		connection := rpc.NewClient(f.Fabric.GetHost(memcluster.ClientHost), snapshot.GetServer(route.ServerId).PeerAddress)
+		defer connection.Close()
+		request := &pb.FindRowRequest{Region: &pb.RegionTarget{RegionId: route.RegionId, Epoch: route.Epoch}}
+		response, err := noderpc.FindRow.Call(t.Context(), connection, request)
+		require.NoError(t, err)
+		require.True(t, response.IsFound)
+
+		f.cutFromNodes(owner)
+		f.mutateRow(newPut("a", "2"))
+		require.NotEqual(t, owner, f.findOwner("a"))
+		_, err = noderpc.FindRow.Call(t.Context(), connection, request)
+		require.Error(t, err)
+	})
 }

@@ -64,6 +64,9 @@ func (s *Server) findRow(ctx context.Context, request *pb.FindRowRequest) (*pb.F
 	if err != nil {
 		return nil, err
 	}
+	if err := s.waitForOwnership(ctx, regions[0].owner); err != nil {
+		return nil, err
+	}
 	ranges := []row.Range{{Start: request.StartKey, End: request.EndKey}}
 	if request.SkipsPendingDeletions {
 		// This precedes the view, which therefore shows every deletion that has ended.

@@ -45,7 +45,7 @@ func (f *fixture) lapseLease(name string) {
 }
 
 func TestFormerOwnerAnswersNothingAndAcknowledgesNothing(t *testing.T) {
-	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+	runWithAndWithoutConfirmation(t, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "old"))
 		owner, target := f.findOwner("r"), f.newTarget("r")
 		connection := f.connectToServer(owner)

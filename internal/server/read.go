@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -32,6 +33,8 @@ type reader struct {
 	codec  row.PageCodec
 	trace  *region.Trace
 	memory admission.Reservation
+	// owner is what caller.readOwner points to.
+	owner atomic.Pointer[incarnation]
 	// reducer is set during an aggregate.
 	reducer row.Reducer
 	// entries and buffer are scratch space for a batch and a queued reply.
@@ -67,7 +70,9 @@ func (r *reader) callMethod(method readMethod, reply, payload []byte) (extended 
 func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 	r := readerPool.Get().(*reader)
 	r.server, r.from, r.memory = s, s.newCaller(call), s.config.Budget.Work.NewInlineAllowance()
+	r.trackOwner()
 	reply, err := r.callMethod(method, call.GetReplyBuffer(), call.Payload)
+	s.holdReply(call, r.owner.Load())
 	r.memory.ReleaseInlineAllowance()
 	readerPool.Put(r)
 	switch {
@@ -85,8 +90,7 @@ func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 // pinView returns a view of target's region that was current while this server
 // owned the region, at some instant after the request's arrival.
 func (r *reader) pinView(target *clientrpc.Target) (view region.View, route *pb.Route, err error) {
-	r.from.needsConfirmation = r.server.config.ConfirmsReads
-	_, err = r.server.admitRequest(&r.from, target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool {
+	owned, err := r.server.admitRequest(&r.from, target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool {
 		owned.PrefetchRead()
 		view, route = owned.AcquireView(), owned.route
 		if owned.isServing(&r.from) {
@@ -95,6 +99,10 @@ func (r *reader) pinView(target *clientrpc.Target) (view region.View, route *pb.
 		view.Release()
 		return false
 	})
+	if err == nil && !r.from.recordOwner(owned.owner) {
+		view.Release()
+		err = errLeaseLapsed
+	}
 	view.Memory = &r.memory
 	return view, route, err
 }

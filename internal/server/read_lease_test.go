@@ -7,11 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 func TestEachReadNeedsALeaseAfterItsArrival(t *testing.T) {
-	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+	runWithAndWithoutConfirmation(t, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "old"))
 		owner, target := f.findOwner("r"), f.newTarget("r")
 		connection, requests := f.connectToServer(owner), map[rpc.Method][]byte{rpc.MethodGet: encodeGet(target), rpc.MethodScan: encodeScan(target, 10)}

@@ -36,7 +36,7 @@ func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Resp
 		if err := r.waitForCaller(responder); err != nil {
 			return err
 		}
-		reply, err := r.callMethod(method, r.buffer[:0], payload)
+		reply, err := r.callConfirmedMethod(method, r.buffer[:0], payload)
 		if err == nil {
 			responder.WithQueueDelay(r.from.limiterDelay).ReplyReserved(reply, r.memory.Transfer())
 		}

@@ -51,7 +51,7 @@ var (
 // isServing reports whether the region's state is, or since the request's arrival was, the latest.
 func (o *ownedRegion) isServing(from *caller) bool {
 	lessee := o.owner.lease
-	return (!from.needsConfirmation && lessee.IsValid() || from.validatedOwner == o.owner && !lessee.HasEnded()) && !o.isRetired.Load()
+	return (lessee.IsValid() || from.validatedOwner == o.owner && !lessee.HasEnded()) && !o.isRetired.Load()
 }
 
 // admitRequest returns the region of target once admit has accepted it. admit
@@ -106,11 +106,7 @@ func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	defer cancel()
 	defer s.clientServer.WaitForQuantum()
 	if owned != nil && !owned.isRetired.Load() {
-		waitForLease := owned.owner.lease.WaitUntilValid
-		if from.needsConfirmation {
-			waitForLease = owned.owner.lease.WaitUntilConfirmed
-		}
-		if waitForLease(ctx) != nil {
+		if owned.owner.lease.WaitUntilValid(ctx) != nil {
 			return errLeaseLapsed
 		}
 		from.validatedOwner = owned.owner

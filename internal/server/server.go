@@ -71,10 +71,10 @@ type Config struct {
 	LogSegmentBytes  uint64
 	JournalFileBytes int64
 	BypassPageCache  bool
-	// ConfirmsReads makes each read wait for a round trip to the log's replicas, so that none is stale after
-	// the machine's clock was frozen. Set it on virtual machines that are paused or restored from memory. It is
-	// off because it triples the CPU time of reads, and overloads a busy cluster (journal/bug-K25-suspend.md).
-	ConfirmsReads bool
+	// TrustsLease answers reads without a confirmation by the log's replicas. That saves each a round trip, but
+	// a machine whose clock was frozen then answers stale reads. Set it only where no virtual machine is
+	// paused or restored from memory (journal/bug-K25-suspend.md).
+	TrustsLease bool
 
 	// GetCPUTime and GetRunDelay, unless nil, return how long the threads of the process
 	// have run, and have waited for a core.

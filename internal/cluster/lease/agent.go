@@ -83,7 +83,7 @@ func (a *Agent) startTicks() {
 
 // Register adds the agent's method to a server's peer port.
 func (a *Agent) Register(server *rpc.Server) {
-	replicaHeartbeatProcedure.Handle(server, a.handleHeartbeat)
+	server.Handle(rpc.MethodReplicaHeartbeat, a.serveHeartbeat)
 }
 
 // Close ends the current lease without a surrender, and stops granting by datagram.
@@ -134,7 +134,6 @@ func (a *Agent) runTick() {
 	}
 	a.grantor.updateAccused(a.timeout.duration)
 	if a.lessee != nil {
-		a.lessee.repeatConfirmations()
 		a.lessee.renewLease(now)
 	}
 }

@@ -4,117 +4,213 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
+	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
-	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// confirmations is a lessee's state for WaitUntilConfirmed, whose calls it numbers from 1. A message to a grantor
-// covers the calls before it was sent, so no clock is involved. Agent.mutex guards it.
-type confirmations struct {
-	callCount, confirmedCount int64
-	// tickCallCount is callCount at the last tick, and overdueCount at the tick before.
-	tickCallCount, overdueCount int64
-	// slotCounts has the calls that each coordinator has covered.
-	slotCounts map[uint32]int64
-	raised     syncutil.Broadcast
+const (
+	// confirmationTimeout bounds the wait of a call of ConfirmLease.
+	confirmationTimeout = time.Second
+	// A replica is late after minLateDelay plus delayFactor mean round trips, at most after minSilenceTimeout.
+	minLateDelay = 2 * time.Millisecond
+	// roundTripSampleCount is the inverse weight of a new sample in the mean round trip.
+	roundTripSampleCount = 16
+)
+
+var errUnconfirmed error = rpc.Errorf(rpc.CodeUnavailable, "the server's lease has lapsed: no quorum has confirmed it")
+
+// confirmer orders the calls of ConfirmLease by stamps: their uptimes, raised to make them unique. A message
+// covers the stamps that were issued before it was sent. So clocks only order events, and may stop.
+//
+// It asks one segment at a time, in one round for all calls that wait. It asks the coordinators while every
+// segment has a failed or late replica. The grants of heartbeats count too, so a lease that is renewed is confirmed.
+type confirmer struct {
+	lessee *Lessee
+
+	// mutex follows Agent.mutex. Reads never take that one, so they cannot delay a tick.
+	mutex                     sync.Mutex
+	lastStamp, confirmedStamp time.Duration
+	// waiters ascend by stamp.
+	waiters []confirmationWaiter
+	// segments is Lessee.segments, and segmentIndex selects the one to ask.
+	segments     [][]*replicaLink
+	segmentIndex int
+	// needsCoordinators is set while no segment responds. slotStamps has what each coordinator has covered.
+	needsCoordinators bool
+	slotStamps        map[uint32]time.Duration
+	meanRoundTrip     time.Duration
+	// timer finds late replicas and expired waiters.
+	timer        *time.Timer
+	isTimerArmed bool
 }
 
-// WaitUntilConfirmed is WaitUntilValid that trusts no clock: it returns nil once a quorum has answered
-// a message that was sent after the call. Concurrent calls share messages.
-func (l *Lessee) WaitUntilConfirmed(ctx context.Context) error {
-	state := &l.confirmations
-	l.agent.mutex.Lock()
-	state.callCount++
-	l.requestConfirmations()
-	for callNumber := state.callCount; state.confirmedCount < callNumber && !l.HasEnded() && ctx.Err() == nil; l.agent.mutex.Lock() {
-		raised := state.raised.WatchNext()
-		l.agent.mutex.Unlock()
-		select {
-		case <-raised:
-		case <-l.ctx.Done():
-		case <-ctx.Done():
-		}
-	}
-	l.agent.mutex.Unlock()
-	switch {
-	case l.HasEnded():
-		return fmt.Errorf("lease of incarnation %d: %w", l.incarnation, metastore.ErrFenced)
-	case ctx.Err() != nil:
-		return fmt.Errorf("lease of incarnation %d is unconfirmed: %w", l.incarnation, ctx.Err())
-	}
-	return nil
+type confirmationWaiter struct {
+	stamp    time.Duration
+	onResult func(error)
 }
 
-// requestConfirmations asks each replica without an outstanding request whether the log is sealed.
-func (l *Lessee) requestConfirmations() {
-	for _, link := range l.replicas {
-		if l.confirmations.isPending() && link.confirmedCount < l.confirmations.callCount && !link.isConfirming && !link.isReleased() {
-			link.requestConfirmation()
-		}
-	}
-}
-
-// requestConfirmation sends a heartbeat that is older than all others and has no lease, so it changes no grant.
-func (l *replicaLink) requestConfirmation() {
-	agent, callCount := l.lessee.agent, l.lessee.confirmations.callCount
-	server := agent.config.Servers.GetServer(l.serverID)
-	if server == nil {
+// ConfirmLease calls onResult with nil once a quorum has answered a message that was sent after this call. No other
+// owner existed at the call then, even if this machine's clock was frozen. Otherwise the error has rpc.CodeUnavailable.
+// onResult runs once, possibly inside this call, and must not block.
+func (l *Lessee) ConfirmLease(onResult func(error)) {
+	c := &l.confirmer
+	c.mutex.Lock()
+	now := clock.GetUptime()
+	c.lastStamp = max(c.lastStamp+1, now)
+	c.waiters = append(c.waiters, confirmationWaiter{c.lastStamp, onResult})
+	if len(c.waiters) > 1 {
+		c.mutex.Unlock() // The answer to the round in flight starts the next.
 		return
 	}
-	l.isConfirming = true
-	request := &pb.ReplicaHeartbeat{Incarnation: l.lessee.incarnation, ReplicaProcessId: l.processID, SendNanoseconds: int64(never)}
-	agent.pool.GetClient(server.PeerAddress).Send(rpc.MethodReplicaHeartbeat, encodeMessage(request), func(reply []byte, err error) {
-		agent.mutex.Lock()
-		defer agent.mutex.Unlock()
-		var grant pb.ReplicaGrant
-		switch {
-		case err != nil || proto.Unmarshal(reply, &grant) != nil:
-			l.hasConfirmationFailed = true
-		case grant.IsSealed:
-			l.lessee.endLease()
-		default:
-			l.isConfirming, l.confirmedCount = false, callCount
-			l.lessee.countSegmentConfirmations()
-			l.lessee.requestConfirmations()
-		}
-	})
+	c.advanceAndUnlock(now)
 }
 
-func (l *Lessee) countSegmentConfirmations() {
-	for _, links := range l.segments {
-		count := int64(math.MaxInt64)
+// WaitUntilConfirmed is ConfirmLease that blocks.
+func (l *Lessee) WaitUntilConfirmed(ctx context.Context) error {
+	result := make(chan error, 1)
+	l.ConfirmLease(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("lease of incarnation %d is unconfirmed: %w", l.incarnation, ctx.Err())
+	}
+}
+
+// advanceAndUnlock sends the requests that are due, and then answers the waiters that are confirmed or have expired.
+func (c *confirmer) advanceAndUnlock(now time.Duration) {
+	var confirmed, failed []confirmationWaiter
+	if c.lessee.HasEnded() { // This follows the answers, because a seal of the lessee's own replica ends the lease.
+		failed = c.takeWaiters(math.MaxInt64)
+	} else {
+		confirmed, failed = c.takeWaiters(c.confirmedStamp), c.takeWaiters(now-confirmationTimeout)
+	}
+	var dueLinks []*replicaLink
+	isPending := len(c.waiters) > 0
+	if isPending {
+		dueLinks = c.startRound(now)
+		c.armTimer()
+	}
+	needsCoordinators := isPending && c.needsCoordinators
+	c.mutex.Unlock()
+
+	for _, link := range dueLinks {
+		link.sendConfirmationRequest()
+	}
+	if needsCoordinators {
+		go c.lessee.sendCoordinatorHeartbeats()
+	}
+	answerWaiters(confirmed, nil)
+	answerWaiters(failed, errUnconfirmed)
+}
+
+func (c *confirmer) advance() {
+	c.mutex.Lock()
+	c.advanceAndUnlock(clock.GetUptime())
+}
+
+func (c *confirmer) takeWaiters(maxStamp time.Duration) (taken []confirmationWaiter) {
+	count := 0
+	for count < len(c.waiters) && c.waiters[count].stamp <= maxStamp {
+		count++
+	}
+	taken, c.waiters = c.waiters[:count], c.waiters[count:]
+	return taken
+}
+
+func answerWaiters(waiters []confirmationWaiter, err error) {
+	for _, waiter := range waiters {
+		waiter.onResult(err)
+	}
+	clear(waiters)
+}
+
+func (c *confirmer) getLateDelay() time.Duration {
+	return min(minLateDelay+delayFactor*c.meanRoundTrip, minSilenceTimeout)
+}
+
+func (c *confirmer) armTimer() {
+	switch {
+	case c.isTimerArmed:
+	case c.timer != nil:
+		c.timer.Reset(c.getLateDelay())
+	default:
+		c.timer = time.AfterFunc(c.getLateDelay(), func() {
+			c.mutex.Lock()
+			c.isTimerArmed = false
+			c.advanceAndUnlock(clock.GetUptime())
+		})
+	}
+	c.isTimerArmed = true
+}
+
+// startRound returns the replicas to ask now, and marks their requests as outstanding.
+func (c *confirmer) startRound(now time.Duration) (dueLinks []*replicaLink) {
+	var candidates []*replicaLink
+	if c.needsCoordinators = !c.selectSegment(now); c.needsCoordinators {
+		candidates = slices.Concat(c.segments...)
+	} else if candidates = c.segments[c.segmentIndex]; slices.ContainsFunc(candidates, c.isAwaited) {
+		return nil
+	}
+	for _, link := range candidates {
+		state := &link.confirmation
+		if !state.isOutstanding && state.coveredStamp < c.lastStamp && (!state.hasFailed || now-state.sendTime >= tickInterval) {
+			state.isOutstanding, state.sendTime, state.requestStamp = true, now, c.lastStamp
+			dueLinks = append(dueLinks, link)
+		}
+	}
+	return dueLinks
+}
+
+// isAwaited reports whether the replica's outstanding request covers a waiter.
+func (c *confirmer) isAwaited(link *replicaLink) bool {
+	return link.confirmation.isOutstanding && link.confirmation.requestStamp >= c.waiters[0].stamp
+}
+
+// selectSegment changes segmentIndex only if that segment has a failed or late replica. It reports false if all have.
+func (c *confirmer) selectSegment(now time.Duration) (isSelected bool) {
+	for offset := range c.segments {
+		index := (c.segmentIndex + offset) % len(c.segments)
+		if !slices.ContainsFunc(c.segments[index], func(link *replicaLink) bool {
+			state := &link.confirmation
+			return state.hasFailed || state.isOutstanding && now-state.sendTime >= c.getLateDelay()
+		}) {
+			c.segmentIndex = index
+			return true
+		}
+	}
+	return false
+}
+
+func (c *confirmer) countSegmentAnswers() {
+	for _, links := range c.segments {
+		stamp := links[0].confirmation.coveredStamp
 		for _, link := range links {
-			count = min(count, link.confirmedCount)
+			stamp = min(stamp, link.confirmation.coveredStamp)
 		}
-		l.confirmations.raiseConfirmedCount(min(count, l.confirmations.callCount))
+		c.confirmedStamp = max(c.confirmedStamp, stamp)
 	}
 }
 
-// repeatConfirmations runs once a tick, which paces the requests to a replica that fails them.
-func (l *Lessee) repeatConfirmations() {
-	state := &l.confirmations
-	state.overdueCount, state.tickCallCount = state.tickCallCount, state.callCount
-	for _, link := range l.replicas {
-		if link.hasConfirmationFailed {
-			link.hasConfirmationFailed, link.isConfirming = false, false
-		}
+// recordReplicaGrants takes the current segments, and the heartbeats that they have answered. It requires Agent.mutex.
+func (c *confirmer) recordReplicaGrants() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.segments = c.lessee.segments
+	for _, link := range c.lessee.replicas {
+		link.confirmation.coveredStamp = max(link.confirmation.coveredStamp, link.grantTime-1)
 	}
-	l.requestConfirmations()
+	c.countSegmentAnswers()
+	c.startAnswering()
 }
 
-func (c *confirmations) raiseConfirmedCount(count int64) {
-	if count > c.confirmedCount {
-		c.confirmedCount = count
-		c.raised.NotifyAll()
+// startAnswering keeps the callbacks of the waiters outside Agent.mutex.
+func (c *confirmer) startAnswering() {
+	if len(c.waiters) > 0 && c.waiters[0].stamp <= c.confirmedStamp {
+		go c.advance()
 	}
 }
-
-func (c *confirmations) isPending() bool { return c.confirmedCount < c.callCount }
-
-// isOverdue reports whether no segment has confirmed a call within a tick. The coordinators are then asked too.
-func (c *confirmations) isOverdue() bool { return c.confirmedCount < c.overdueCount }

@@ -37,9 +37,9 @@ type coordinatorLink struct {
 	roundTrip time.Duration
 	// reconnectCount counts the reconnections since the last reply.
 	reconnectCount int
-	// accused and lease are those of the latest heartbeat.
-	accused []uint64
-	lease   time.Duration
+	// accused, lease and the confirmer's coveredStamp are those of the latest heartbeat.
+	accused             []uint64
+	lease, coveredStamp time.Duration
 }
 
 func newCoordinatorLink(lessee *Lessee, address string) *coordinatorLink {
@@ -61,7 +61,8 @@ func (l *coordinatorLink) sendDueHeartbeat(now, lease time.Duration) {
 	}
 	switch elapsed := now - l.callTime + tickInterval/2; {
 	case !l.isOutstanding:
-		isAwaited := l.lessee.confirmations.isOverdue() && now-l.callTime >= tickInterval/2
+		lastStamp, isAwaited := l.lessee.confirmer.getLastStamp()
+		isAwaited = isAwaited && (l.answeredTime == l.callTime && l.coveredStamp < lastStamp || now-l.callTime >= tickInterval)
 		if elapsed >= interval || isAwaited || now-l.failureTime >= retryDelay && !slices.Equal(l.accused, agent.grantor.accused) {
 			l.waitStart = now
 			l.sendHeartbeat(now, lease)
@@ -85,14 +86,15 @@ func (l *coordinatorLink) sendHeartbeat(now, lease time.Duration) {
 		return !isConnected && !slices.Contains(l.accused, incarnation)
 	})
 	l.callTime, l.isOutstanding, l.lease = now, true, lease
-	callCount := l.lessee.confirmations.callCount
+	coveredStamp, _ := l.lessee.confirmer.getLastStamp()
+	l.coveredStamp = coveredStamp
 	l.client.Send(heartbeatMethod, encodeMessage(&pb.Heartbeat{
 		Incarnation: l.lessee.incarnation, ProcessId: agent.config.ProcessID, LeaseNanoseconds: new(int64(lease)), AccusedIncarnations: l.accused,
 		WallMicroseconds: agent.config.Time.GetWallTime(),
-	}), func(reply []byte, err error) { l.handleReply(now, callCount, reply, err) })
+	}), func(reply []byte, err error) { l.handleReply(now, coveredStamp, reply, err) })
 }
 
-func (l *coordinatorLink) handleReply(sendTime time.Duration, callCount int64, reply []byte, err error) {
+func (l *coordinatorLink) handleReply(sendTime, coveredStamp time.Duration, reply []byte, err error) {
 	l.lessee.agent.mutex.Lock()
 	defer l.lessee.agent.mutex.Unlock()
 	if rpc.GetFailure(err) == rpc.FailureNone {
@@ -110,7 +112,7 @@ func (l *coordinatorLink) handleReply(sendTime time.Duration, callCount int64, r
 		return
 	}
 	l.answeredTime, l.roundTrip = sendTime, min(now-sendTime, l.roundTrip+maxRoundTripIncrease)
-	l.lessee.applyCoordinatorGrant(sendTime, callCount, grant)
+	l.lessee.applyCoordinatorGrant(sendTime, coveredStamp, grant)
 	if !l.lessee.HasEnded() {
 		l.sendDueHeartbeat(now, l.lessee.getCoordinatorLease(now))
 	}

@@ -24,7 +24,7 @@
 //   - A coordinator confirms an expiry only after it stopped granting to the
 //     incarnation, found it fenced in a read that also found its own claim, and
 //     saw every grant of its slot expire, those of earlier processes included.
-//   - A confirmation needs an answer from the same quorums to a message that followed
+//   - ConfirmLease needs an answer from the same quorums to a message that followed
 //     its call, so it holds even if the lessee's clock was frozen.
 //   - Suspicion never shortens a lease. Only a surrender does, and it is sent
 //     after the lessee or its supervisor has made every later check fail.

@@ -40,6 +40,7 @@ type Lessee struct {
 	// lapsedCheckCount counts the consecutive ticks that found the lease lapsed.
 	lapsedCheckCount atomic.Int64
 	renewed          syncutil.Broadcast
+	confirmer        confirmer
 
 	// Agent.mutex guards the fields below, and the writes of those above.
 	registered []*pb.OpenSegment
@@ -51,7 +52,6 @@ type Lessee struct {
 	// slotExpiries and slotContactTimes are keyed by slot.
 	slotExpiries, slotContactTimes   map[uint32]time.Duration
 	replicaExpiry, coordinatorExpiry time.Duration
-	confirmations                    confirmations
 }
 
 // StartLessee starts to send heartbeats for incarnation, whose stored record has the rule
@@ -61,8 +61,8 @@ func (a *Agent) StartLessee(incarnation uint64) *Lessee {
 	l := &Lessee{
 		agent: a, incarnation: incarnation, replicaExpiry: never, coordinatorExpiry: never,
 		slotExpiries: map[uint32]time.Duration{}, slotContactTimes: map[uint32]time.Duration{},
-		confirmations: confirmations{slotCounts: map[uint32]int64{}},
 	}
+	l.confirmer = confirmer{lessee: l, lastStamp: never, confirmedStamp: never, slotStamps: map[uint32]time.Duration{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.expiry.Store(int64(never))
 	l.contactTime.Store(int64(never))
@@ -180,6 +180,7 @@ func (l *Lessee) updateExpiry() {
 	if l.ctx.Err() != nil {
 		return
 	}
+	l.confirmer.recordReplicaGrants()
 	l.replicaExpiry = never
 	for _, links := range l.segments {
 		segmentExpiry := links[0].expiry
@@ -247,27 +248,27 @@ func (l *Lessee) getCoordinatorLease(now time.Duration) time.Duration {
 	return min(minCoordinatorLease+2*min(nextTick-expiry, maxCoordinatorLease), maxCoordinatorLease)
 }
 
-func (l *Lessee) applyCoordinatorGrant(sendTime time.Duration, callCount int64, grant *pb.Grant) {
+func (l *Lessee) applyCoordinatorGrant(sendTime, coveredStamp time.Duration, grant *pb.Grant) {
 	if grant.LeaseNanoseconds == 0 {
 		l.endLease()
 		return
 	}
 	l.agent.config.Time.RecordReading(grant.Slot.GetIndex(), grant.Clock, sendTime)
 	l.contactTime.Store(int64(raiseMajorityTime(l.slotContactTimes, grant.Slot, sendTime)))
-	l.confirmations.raiseConfirmedCount(raiseMajorityTime(l.confirmations.slotCounts, grant.Slot, callCount))
+	l.confirmer.recordCoordinatorGrant(grant.Slot, coveredStamp)
 	l.coordinatorExpiry = raiseMajorityTime(l.slotExpiries, grant.Slot, getExpiry(sendTime, time.Duration(grant.LeaseNanoseconds)))
 	l.updateExpiry()
 }
 
-// raiseMajorityTime raises the time or call count of slot, and returns the latest one that a majority has reached.
-func raiseMajorityTime[T ~int64](times map[uint32]T, slot *pb.GrantorSlot, raised T) T {
+// raiseMajorityTime raises the time of slot, and returns the latest one that a majority has reached.
+func raiseMajorityTime(times map[uint32]time.Duration, slot *pb.GrantorSlot, raised time.Duration) time.Duration {
 	if previous, found := times[slot.GetIndex()]; !found || raised > previous {
 		times[slot.GetIndex()] = raised
 	}
 	if index := len(times) - getMajority(slot); index >= 0 {
 		return slices.Sorted(maps.Values(times))[index]
 	}
-	return T(never)
+	return never
 }
 
 // SurrenderLease ends the lease and tells the coordinators, so that recovery need not

@@ -19,7 +19,8 @@ const granteeLifetime = time.Minute
 // that fall silent. It needs neither a disk nor the metastore. Agent.mutex guards it.
 type replicaGrantor struct {
 	grantees map[uint64]*replicaGrantee
-	sealed   map[uint64]bool
+	// sealed is also read without Agent.mutex.
+	sealed *syncutil.Map[uint64, bool]
 	// inheritedExpiry bounds the grants of the server's previous process.
 	inheritedExpiry time.Time
 	// accused is sorted.
@@ -41,7 +42,7 @@ type replicaGrantee struct {
 }
 
 func newReplicaGrantor() replicaGrantor {
-	return replicaGrantor{grantees: map[uint64]*replicaGrantee{}, sealed: map[uint64]bool{}, inheritedExpiry: time.Now().Add(maxReplicaLease)}
+	return replicaGrantor{grantees: map[uint64]*replicaGrantee{}, sealed: &syncutil.Map[uint64, bool]{}, inheritedExpiry: time.Now().Add(maxReplicaLease)}
 }
 
 // handleHeartbeat answers a heartbeat on a connection.
@@ -87,7 +88,7 @@ func (g *replicaGrantor) handleSurrender(datagram []byte, decoded heartbeat) {
 
 func (g *replicaGrantor) grantLease(grantee *replicaGrantee, request heartbeat) (isGranted bool) {
 	grantee.receiveTime = clock.GetUptime()
-	if g.sealed[request.incarnation] {
+	if g.sealed.Get(request.incarnation) {
 		grantee.silence = 0
 		return false
 	}
@@ -124,7 +125,7 @@ func (a *Agent) SealLease(ctx context.Context, incarnation uint64, hasSurrendere
 
 // sealGrants returns when the last grant to incarnation ends.
 func (g *replicaGrantor) sealGrants(incarnation uint64, hasSurrendered bool) (expiry time.Time) {
-	g.sealed[incarnation] = true
+	g.sealed.Set(incarnation, true)
 	if hasSurrendered {
 		delete(g.grantees, incarnation)
 		return time.Time{}

@@ -33,10 +33,9 @@ type replicaLink struct {
 	// releaseTime is when the replica left the last segment, or never. The lessee then tells
 	// it to expect no more heartbeats.
 	releaseTime time.Duration
-	// confirmedCount is the number of calls of WaitUntilConfirmed that the replica has covered.
-	confirmedCount int64
-	// isConfirming stays set after a failure until the next tick.
-	isConfirming, hasConfirmationFailed bool
+	// confirmationRequest is constant.
+	confirmationRequest []byte
+	confirmation        replicaConfirmation
 }
 
 func (l *Lessee) findReplica(processID uint64) *replicaLink {
@@ -54,6 +53,8 @@ func (l *Lessee) addReplica(replica *pb.SegmentReplica) *replicaLink {
 		link = &replicaLink{
 			lessee: l, serverID: replica.ServerId, processID: replica.ProcessId,
 			sendTime: never, grantTime: never, datagramTime: never, expiry: never, callTime: never, releaseTime: never,
+			confirmationRequest: encodeMessage(&pb.ReplicaHeartbeat{Incarnation: l.incarnation, ReplicaProcessId: replica.ProcessId, SendNanoseconds: int64(never)}),
+			confirmation:        replicaConfirmation{coveredStamp: never},
 		}
 		l.replicas = append(l.replicas, link)
 	}

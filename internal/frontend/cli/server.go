@@ -48,7 +48,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&f.journalDirectory, "journal-dir", "", "directory for the journal, on a disk whose syncs do not wait for compactions (default: --data-dir)")
 	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.bypassPageCache, "bypass-page-cache", false, "keep files out of the page cache, so that the budget covers all caching")
-	flags.BoolVar(&f.confirmsReads, "confirm-reads", false, "give each read a second round trip, so that none is stale after a pause that freezes this machine's clock")
+	flags.BoolVar(&f.confirmsReads, "confirm-reads", true, "let the log's replicas confirm each read, so that none is stale after a pause that freezes this machine's clock; =false saves that round trip")
 	return command
 }
 
@@ -89,7 +89,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), BypassPageCache: f.bypassPageCache,
 		Budget:           budget.newServerBudget(process.credentials != nil),
-		ConfirmsReads:    f.confirmsReads,
+		TrustsLease:      !f.confirmsReads,
 		JournalDirectory: f.journalDirectory,
 		ListMounts:       procfs.GetMounts,
 		WatchDirectory:   vfs.WatchDirectory,

@@ -27,6 +27,9 @@ type buffer struct {
 	reservations []admission.Reservation
 	// The reply to a large read has buffers of its own, the first and the last of which are marked.
 	startsReply, endsReply bool
+	// creditBytes is the credit of creditConn that the held replies that end in data use.
+	creditConn  *serverConn
+	creditBytes int64
 }
 
 // acquireBuffer returns an empty buffer with at least capacityBytes.
@@ -44,6 +47,10 @@ func acquireBuffer(capacityBytes int) *buffer {
 func (b *buffer) returnToPool() {
 	for index := range b.reservations {
 		b.reservations[index].Release()
+	}
+	if b.creditConn != nil {
+		b.creditConn.releaseCredit(b.creditBytes)
+		b.creditConn, b.creditBytes = nil, 0
 	}
 	if cap(b.data) <= 1<<maxBufferShift {
 		b.data, b.next, b.unreservedBytes, b.reservations = b.data[:0], nil, 0, b.reservations[:0]

@@ -35,6 +35,7 @@ type Call struct {
 	conn   *serverConn
 	id     uint32
 	method Method
+	gate   ReplyGate // nil unless HoldReply was called
 }
 
 // GetIdentity returns the caller.
@@ -88,8 +89,13 @@ func (c *Call) Reply(payload []byte) {
 func (c *Call) ReplyError(err error) { c.appendReply(encodeError(err)) }
 
 func (c *Call) appendReply(code Code, payload []byte) {
+	h := header{callID: c.id, kind: uint8(code), timeoutMilliseconds: c.conn.admissionMilliseconds}
+	if c.gate != nil {
+		c.conn.holdFrame(c.gate, h, payload)
+		return
+	}
 	replies := c.conn.replies.reserveBytes(headerBytes + len(payload))
-	replies.data = appendFrame(replies.data, header{callID: c.id, kind: uint8(code), timeoutMilliseconds: c.conn.admissionMilliseconds}, payload)
+	replies.data = appendFrame(replies.data, h, payload)
 	c.conn.replies = replies
 }
 

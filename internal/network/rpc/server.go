@@ -34,6 +34,7 @@ type Server struct {
 	handlers        [256]atomic.Pointer[Handler]
 	connectionCount atomic.Int64
 	acceptedCount   atomic.Uint64
+	creditBytes     atomic.Int64 // the sum of serverConn.creditBytes
 	isStarting      atomic.Bool
 	versionSource   VersionSource
 	flusher         replyFlusher

@@ -55,6 +55,8 @@ type serverConn struct {
 	isInBatch atomic.Bool
 	// isFlushQueued is set while the connection is in the server's replyFlusher.
 	isFlushQueued atomic.Bool
+	// creditBytes is the size of the held replies that do not count towards pauseBacklogBytes, until they are written.
+	creditBytes atomic.Int64
 
 	// Only the reader uses these fields.
 	reader    frameReader
@@ -62,6 +64,7 @@ type serverConn struct {
 	value     any                   // of the handlers
 	memory    admission.Reservation // of the current frame
 	replies   *buffer               // inline replies of the current batch
+	held      *heldReplies          // nil, or those that wait for a gate
 	isWatched bool                  // an unanswered call may have received ctx
 	// usedQuantumBytes is the weight of the frames since the connection began its quantum.
 	usedQuantumBytes int
@@ -125,7 +128,7 @@ func (c *serverConn) readRequests(conn net.Conn, onEnd func(error)) {
 }
 
 func (c *serverConn) handleFrame(h header, payload []byte) error {
-	if c.replies.getLength() >= replyBatchBytes {
+	if c.replies.getLength()+c.held.getLength() >= replyBatchBytes {
 		c.finishBatch()
 	}
 	if c.writer.unreservedBytes.Load() > pauseBacklogBytes {
@@ -164,7 +167,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 			(*handler)(call)
 		}
 	}
-	call.Payload, c.admissionMilliseconds = nil, 0
+	call.Payload, call.gate, c.admissionMilliseconds = nil, nil, 0
 	c.memory.Release()
 	return nil
 }
@@ -230,6 +233,7 @@ func (c *serverConn) finishBatch() (needsEnd bool) {
 		c.replies.returnToPool()
 	}
 	c.replies = nil
+	c.submitHeldReplies()
 	c.isInBatch.Store(false)
 	c.writer.flushQueue()
 	c.isWatched = c.isWatched && c.detachedCount.Load()+c.detachedWriteCount.Load() > 0

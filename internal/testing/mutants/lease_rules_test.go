@@ -50,7 +50,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"replicas: a sealed one grants nothing",
-		"cluster/lease/replica_grantor.go", "if g.sealed[request.incarnation] {", "if false {",
+		"cluster/lease/replica_grantor.go", "if g.sealed.Get(request.incarnation) {", "if false {",
 		"cluster/lease", "SealedReplicaGrantsNothing",
 	},
 	{

@@ -18,7 +18,7 @@ var mutants = []mutant{
 	},
 	{
 		"a read needs a valid lease",
-		"server/routing.go", "(!from.needsConfirmation && lessee.IsValid() || from.validatedOwner == o.owner && !lessee.HasEnded())", "lessee != nil",
+		"server/routing.go", "(lessee.IsValid() || from.validatedOwner == o.owner && !lessee.HasEnded())", "lessee != nil",
 		"server", "FormerOwnerAnswersNothing",
 	},
 	{

@@ -1,0 +1,136 @@
+package rpc
+
+import "sync"
+
+const (
+	// heldBatchBytes is what a heldReplies is charged for itself and for its entry in the gate.
+	heldBatchBytes = 256
+	// maxRetainedHeldBytes bounds the uncharged capacity of a pooled heldReplies.
+	maxRetainedHeldBytes = 1 << 10
+	// With pauseBacklogBytes alone, a connection would carry only that much in each round trip of the gate.
+	// So further replies use credit, within these bounds for one connection and for the server.
+	maxConnectionCreditBytes, maxServerCreditBytes = 1 << 20, 8 << 20
+)
+
+// ReplyGate decides whether held replies may be sent.
+type ReplyGate interface {
+	// ConfirmLease calls onResult once, within a bounded time. An error replaces the replies.
+	ConfirmLease(onResult func(error))
+}
+
+// heldReplies are the replies of one batch of a connection that wait for one gate. They are charged
+// to the budget, and either use credit or count as the writer's backlog.
+type heldReplies struct {
+	conn       *serverConn
+	gate       ReplyGate
+	frames     []byte
+	usesCredit bool
+	// onResult is releaseReplies, bound once.
+	onResult func(error)
+}
+
+var heldRepliesPool sync.Pool
+
+// HoldReply makes the call's Reply or ReplyError wait for gate, which is asked after the handler has returned.
+// It does not apply to a detached call.
+func (c *Call) HoldReply(gate ReplyGate) { c.gate = gate }
+
+func (c *serverConn) holdFrame(gate ReplyGate, h header, payload []byte) {
+	if c.held != nil && c.held.gate != gate {
+		c.submitHeldReplies()
+	}
+	if c.held == nil {
+		if c.held, _ = heldRepliesPool.Get().(*heldReplies); c.held == nil {
+			c.held = &heldReplies{}
+			c.held.onResult = c.held.releaseReplies
+		}
+		c.held.conn, c.held.gate = c, gate
+	}
+	c.held.frames = appendFrame(c.held.frames, h, payload)
+}
+
+func (h *heldReplies) getLength() int {
+	if h == nil {
+		return 0
+	}
+	return len(h.frames)
+}
+
+func (c *serverConn) submitHeldReplies() {
+	if held := c.held; held != nil {
+		c.held = nil
+		byteCount := held.getChargedBytes()
+		c.server.budget.ChargeConnection(byteCount)
+		held.usesCredit = c.writer.unreservedBytes.Load()+byteCount > pauseBacklogBytes/2 && c.tryAcquireCredit(byteCount)
+		if !held.usesCredit {
+			c.writer.unreservedBytes.Add(byteCount)
+		}
+		held.gate.ConfirmLease(held.onResult)
+	}
+}
+
+func (h *heldReplies) getChargedBytes() int64 { return int64(heldBatchBytes + len(h.frames)) }
+
+func (c *serverConn) tryAcquireCredit(byteCount int64) (isAcquired bool) {
+	connectionBytes, serverBytes := c.addCredit(byteCount)
+	if isAcquired = connectionBytes <= maxConnectionCreditBytes && serverBytes <= maxServerCreditBytes; !isAcquired {
+		c.addCredit(-byteCount)
+	}
+	return isAcquired
+}
+
+func (c *serverConn) addCredit(byteCount int64) (connectionBytes, serverBytes int64) {
+	return c.creditBytes.Add(byteCount), c.server.creditBytes.Add(byteCount)
+}
+
+// releaseCredit follows the write or the loss of replies that used credit.
+func (c *serverConn) releaseCredit(byteCount int64) {
+	c.addCredit(-byteCount)
+	c.server.budget.ChargeConnection(-byteCount)
+}
+
+func (h *heldReplies) releaseReplies(err error) {
+	conn := h.conn
+	h.enqueueReplies(err)
+	if !conn.hasEnded.Load() {
+		conn.server.flusher.flushReplies(conn)
+	}
+	if h.conn, h.gate, h.frames = nil, nil, h.frames[:0]; cap(h.frames) > maxRetainedHeldBytes {
+		h.frames = nil
+	}
+	heldRepliesPool.Put(h)
+}
+
+// enqueueReplies copies the frames, or err for each of their calls, to the writer's queue.
+func (h *heldReplies) enqueueReplies(err error) {
+	conn, writer, byteCount := h.conn, &h.conn.writer, h.getChargedBytes()
+	if !h.usesCredit {
+		conn.server.budget.ChargeConnection(-byteCount)
+		writer.unreservedBytes.Add(-byteCount) // This precedes the write, whose end wakes a paused reader.
+	}
+	var code Code
+	var errorPayload []byte
+	if err != nil {
+		code, errorPayload = encodeError(err)
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.isClosed {
+		if h.usesCredit {
+			conn.releaseCredit(byteCount)
+		}
+		return
+	}
+	for rest := h.frames; len(rest) > 0; {
+		frame := decodeHeader(rest)
+		payload := rest[headerBytes:][:frame.payloadBytes]
+		if rest = rest[headerBytes+len(payload):]; err != nil {
+			frame.kind, payload = uint8(code), errorPayload
+		}
+		writer.appendFrameLocked(frame, payload, h.usesCredit)
+	}
+	if h.usesCredit {
+		writer.last.creditConn = conn
+		writer.last.creditBytes += byteCount
+	}
+}
