@@ -60,7 +60,11 @@ func FollowLoad(ctx context.Context, getMinCount func() int) {
 	policy := newPolicy(getMinCount(), runtime.GOMAXPROCS(0))
 	var delays delayMeter
 	for sampledAt, cpuTime := time.Now(), GetCPUTime(); ; {
-		runtime.GOMAXPROCS(policy.count) // stops the world only for a change
+		spareCount := 0
+		if policy.count > policy.minCount {
+			spareCount = 1
+		}
+		runtime.GOMAXPROCS(min(policy.count+spareCount, policy.maxCount)) // stops the world only for a change
 		if !clock.WaitForSignal(ctx, updateRequests, clock.GetTimeUntilTick(policy.interval)) {
 			return
 		}

@@ -18,21 +18,22 @@ type replicaConfirmation struct {
 	// requestStamp and sendTime are those of the latest request.
 	requestStamp, sendTime time.Duration
 	// hasFailed stays set until a request succeeds.
-	isOutstanding, hasFailed bool
+	hasFailed bool
+	sendTimes []time.Duration
 }
 
 // sendConfirmationRequest sends a heartbeat that is older than all others and has no lease, so it changes no grant.
-func (l *replicaLink) sendConfirmationRequest() {
+func (l *replicaLink) sendConfirmationRequest(stamp time.Duration) {
 	agent := l.lessee.agent
 	server := agent.config.Servers.GetServer(l.serverID)
 	if server == nil {
-		go l.handleConfirmationReply(nil, errUnconfirmed)
+		go l.handleConfirmationReply(stamp, nil, errUnconfirmed)
 		return
 	}
-	agent.pool.GetClient(server.PeerAddress).Send(rpc.MethodReplicaHeartbeat, l.confirmationRequest, l.handleConfirmationReply)
+	agent.pool.GetClient(server.PeerAddress).Send(rpc.MethodReplicaHeartbeat, l.confirmationRequest, func(reply []byte, err error) { l.handleConfirmationReply(stamp, reply, err) })
 }
 
-func (l *replicaLink) handleConfirmationReply(reply []byte, err error) {
+func (l *replicaLink) handleConfirmationReply(stamp time.Duration, reply []byte, err error) {
 	var grant pb.ReplicaGrant
 	if err == nil {
 		err = proto.Unmarshal(reply, &grant)
@@ -45,9 +46,10 @@ func (l *replicaLink) handleConfirmationReply(reply []byte, err error) {
 	c, state := &l.lessee.confirmer, &l.confirmation
 	c.mutex.Lock()
 	now := clock.GetUptime()
-	if state.isOutstanding, state.hasFailed = false, err != nil; err == nil {
-		c.meanRoundTrip += (min(now-state.sendTime, c.getLateDelay()) - c.meanRoundTrip) / roundTripSampleCount
-		state.coveredStamp = max(state.coveredStamp, state.requestStamp)
+	sendTime := state.sendTimes[0]
+	if state.sendTimes, state.hasFailed = append(state.sendTimes[:0], state.sendTimes[1:]...), err != nil; err == nil {
+		c.meanRoundTrip += (min(now-sendTime, c.getLateDelay()) - c.meanRoundTrip) / roundTripSampleCount
+		state.coveredStamp = max(state.coveredStamp, stamp)
 		c.countSegmentAnswers()
 	}
 	c.advanceAndUnlock(now)
