@@ -60,11 +60,7 @@ func FollowLoad(ctx context.Context, getMinCount func() int) {
 	policy := newPolicy(getMinCount(), runtime.GOMAXPROCS(0))
 	var delays delayMeter
 	for sampledAt, cpuTime := time.Now(), GetCPUTime(); ; {
-		spareCount := 0
-		if policy.count > policy.minCount {
-			spareCount = 1
-		}
-		runtime.GOMAXPROCS(min(policy.count+spareCount, policy.maxCount)) // stops the world only for a change
+		runtime.GOMAXPROCS(policy.count) // stops the world only for a change
 		if !clock.WaitForSignal(ctx, updateRequests, clock.GetTimeUntilTick(policy.interval)) {
 			return
 		}

@@ -21,10 +21,6 @@ const (
 	roundTripSampleCount = 16
 )
 
-const maxRoundCount = 4
-
-const minRoundInterval = 200 * time.Microsecond
-
 var errUnconfirmed error = rpc.Errorf(rpc.CodeUnavailable, "the server's lease has lapsed: no quorum has confirmed it")
 
 // confirmer orders the calls of ConfirmLease by stamps: their uptimes, raised to make them unique. A message
@@ -44,9 +40,9 @@ type confirmer struct {
 	segments     [][]*replicaLink
 	segmentIndex int
 	// needsCoordinators is set while no segment responds. slotStamps has what each coordinator has covered.
-	needsCoordinators        bool
-	slotStamps               map[uint32]time.Duration
-	meanRoundTrip, roundTime time.Duration
+	needsCoordinators bool
+	slotStamps        map[uint32]time.Duration
+	meanRoundTrip     time.Duration
 	// timer finds late replicas and expired waiters.
 	timer        *time.Timer
 	isTimerArmed bool
@@ -66,7 +62,7 @@ func (l *Lessee) ConfirmLease(onResult func(error)) {
 	now := clock.GetUptime()
 	c.lastStamp = max(c.lastStamp+1, now)
 	c.waiters = append(c.waiters, confirmationWaiter{c.lastStamp, onResult})
-	if len(c.waiters) > 1 && !c.mayOverlapRounds(now) {
+	if len(c.waiters) > 1 {
 		c.mutex.Unlock() // The answer to the round in flight starts the next.
 		return
 	}
@@ -99,11 +95,11 @@ func (c *confirmer) advanceAndUnlock(now time.Duration) {
 		dueLinks = c.startRound(now)
 		c.armTimer()
 	}
-	needsCoordinators, stamp := isPending && c.needsCoordinators, c.lastStamp
+	needsCoordinators := isPending && c.needsCoordinators
 	c.mutex.Unlock()
 
 	for _, link := range dueLinks {
-		link.sendConfirmationRequest(stamp)
+		link.sendConfirmationRequest()
 	}
 	if needsCoordinators {
 		go c.lessee.sendCoordinatorHeartbeats()
@@ -157,26 +153,22 @@ func (c *confirmer) startRound(now time.Duration) (dueLinks []*replicaLink) {
 	var candidates []*replicaLink
 	if c.needsCoordinators = !c.selectSegment(now); c.needsCoordinators {
 		candidates = slices.Concat(c.segments...)
-	} else if candidates = c.segments[c.segmentIndex]; slices.ContainsFunc(candidates, c.isAwaited) && !c.mayOverlapRounds(now) {
+	} else if candidates = c.segments[c.segmentIndex]; slices.ContainsFunc(candidates, c.isAwaited) {
 		return nil
 	}
 	for _, link := range candidates {
 		state := &link.confirmation
-		if len(state.sendTimes) < maxRoundCount && (len(state.sendTimes) == 0 || !c.needsCoordinators && state.requestStamp < c.lastStamp) && state.coveredStamp < c.lastStamp && (!state.hasFailed || now-state.sendTime >= tickInterval) {
-			state.sendTimes, state.sendTime, state.requestStamp, c.roundTime = append(state.sendTimes, now), now, c.lastStamp, now
+		if !state.isOutstanding && state.coveredStamp < c.lastStamp && (!state.hasFailed || now-state.sendTime >= tickInterval) {
+			state.isOutstanding, state.sendTime, state.requestStamp = true, now, c.lastStamp
 			dueLinks = append(dueLinks, link)
 		}
 	}
 	return dueLinks
 }
 
-func (c *confirmer) mayOverlapRounds(now time.Duration) bool {
-	return !c.needsCoordinators && now-c.roundTime >= max(minRoundInterval, c.meanRoundTrip/time.Duration(maxRoundCount))
-}
-
 // isAwaited reports whether the replica's outstanding request covers a waiter.
 func (c *confirmer) isAwaited(link *replicaLink) bool {
-	return len(link.confirmation.sendTimes) > 0 && link.confirmation.requestStamp >= c.waiters[0].stamp
+	return link.confirmation.isOutstanding && link.confirmation.requestStamp >= c.waiters[0].stamp
 }
 
 // selectSegment changes segmentIndex only if that segment has a failed or late replica. It reports false if all have.
@@ -185,7 +177,7 @@ func (c *confirmer) selectSegment(now time.Duration) (isSelected bool) {
 		index := (c.segmentIndex + offset) % len(c.segments)
 		if !slices.ContainsFunc(c.segments[index], func(link *replicaLink) bool {
 			state := &link.confirmation
-			return state.hasFailed || len(state.sendTimes) > 0 && now-state.sendTimes[0] >= c.getLateDelay()
+			return state.hasFailed || state.isOutstanding && now-state.sendTime >= c.getLateDelay()
 		}) {
 			c.segmentIndex = index
 			return true

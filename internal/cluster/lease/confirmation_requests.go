@@ -18,22 +18,21 @@ type replicaConfirmation struct {
 	// requestStamp and sendTime are those of the latest request.
 	requestStamp, sendTime time.Duration
 	// hasFailed stays set until a request succeeds.
-	hasFailed bool
-	sendTimes []time.Duration
+	isOutstanding, hasFailed bool
 }
 
 // sendConfirmationRequest sends a heartbeat that is older than all others and has no lease, so it changes no grant.
-func (l *replicaLink) sendConfirmationRequest(stamp time.Duration) {
+func (l *replicaLink) sendConfirmationRequest() {
 	agent := l.lessee.agent
 	server := agent.config.Servers.GetServer(l.serverID)
 	if server == nil {
-		go l.handleConfirmationReply(stamp, nil, errUnconfirmed)
+		go l.handleConfirmationReply(nil, errUnconfirmed)
 		return
 	}
-	agent.pool.GetClient(server.PeerAddress).Send(rpc.MethodReplicaHeartbeat, l.confirmationRequest, func(reply []byte, err error) { l.handleConfirmationReply(stamp, reply, err) })
+	agent.pool.GetClient(server.PeerAddress).Send(rpc.MethodReplicaHeartbeat, l.confirmationRequest, l.handleConfirmationReply)
 }
 
-func (l *replicaLink) handleConfirmationReply(stamp time.Duration, reply []byte, err error) {
+func (l *replicaLink) handleConfirmationReply(reply []byte, err error) {
 	var grant pb.ReplicaGrant
 	if err == nil {
 		err = proto.Unmarshal(reply, &grant)
@@ -46,10 +45,9 @@ func (l *replicaLink) handleConfirmationReply(stamp time.Duration, reply []byte,
 	c, state := &l.lessee.confirmer, &l.confirmation
 	c.mutex.Lock()
 	now := clock.GetUptime()
-	sendTime := state.sendTimes[0]
-	if state.sendTimes, state.hasFailed = append(state.sendTimes[:0], state.sendTimes[1:]...), err != nil; err == nil {
-		c.meanRoundTrip += (min(now-sendTime, c.getLateDelay()) - c.meanRoundTrip) / roundTripSampleCount
-		state.coveredStamp = max(state.coveredStamp, stamp)
+	if state.isOutstanding, state.hasFailed = false, err != nil; err == nil {
+		c.meanRoundTrip += (min(now-state.sendTime, c.getLateDelay()) - c.meanRoundTrip) / roundTripSampleCount
+		state.coveredStamp = max(state.coveredStamp, state.requestStamp)
 		c.countSegmentAnswers()
 	}
 	c.advanceAndUnlock(now)
