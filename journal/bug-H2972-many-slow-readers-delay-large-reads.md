@@ -9,5 +9,5 @@ Status: fixed.
 - **Rejected,** on paper: Turns among hosts give all fast reads of a host one turn a second. Refusing a slow host's reads at once would lock out a fast client with the same address. Spilling each reply at once while reads wait would cost fast clients a copy to the disk. A low priority for every slow connection could starve a host that is only short of processor time.
 - **Wrong guess:** The first version kept a reply's last buffer, and so its reservation, during a blocked write. Beside 90 readers of 1 MB a get took 8.6 s. That buffer is now written from a copy, so it can be released.
 - **Limit:** A server learns that a client is slow only from a reply. So each new slow reply has its size class for 100 ms, and without room in the reserve and on the disk, each new slow address for a second. A fast client with the address of slow ones waits among them in that case, as before.
-- **Cost:** A timer for each 32 KiB of a backlog, and one more copy of the last MiB of a large reply that the socket does not take at once. While other addresses keep a size class busy, the large reads of a slow address get `ErrOverloaded` for up to that minute.
+- **Cost:** A timer for each 32 KiB of a backlog, and one more copy of the last MiB of a large reply that the socket does not take at once. In seven alternating runs of 4 s on loopback, eight callers completed 6,143 to 8,066 gets of 600 KB against 6,513 to 8,156, and 753 to 918 of 6 MB against 781 to 934. While other addresses keep a size class busy, the large reads of a slow address get `ErrOverloaded` for up to that minute.
 - **Tests:** `TestReadPassesDozensOfSlowReadersWithinItsTimeout`, `TestReadsPassSlowReadersThatRetryWithoutDiskSpace`, `TestRepliesThatAreSpilledDuringABlockedWriteArriveWhole`, `TestLowPriorityWaitersFollowAllOthersInArrivalOrder`.
