@@ -99,7 +99,7 @@ func (s *Statement) planFallback(ctx context.Context, failed *boundQuery, err er
 	options := failed.planOptions
 	planWith := func(option *bool) *boundQuery {
 		*option = true
-		return s.session.bindStatement(ctx, s.tree, s.ParameterTypes, bindOptions{planOptions: options, tables: failed.tables}).query
+		return s.session.bindStatement(ctx, s.tree, s.ParameterTypes, bindOptions{planOptions: options, tables: failed.tables, literalClock: failed.literalClock}).query
 	}
 	if errors.Is(err, errLongConstants) && !options.keepsConstantsLocal {
 		return planWith(&options.keepsConstantsLocal)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/multigres/multigres/go/common/parser/ast"
 
@@ -35,6 +36,13 @@ type boundQuery struct {
 	outputs, parameters, literals []*expression
 	tables                        []table
 	slotCount, byteCount          int
+	literalClock                  literalClock
+}
+
+// literalClock has what decides the value of a literal such as '2026-01-01 12:00' or 'today'.
+type literalClock struct {
+	location *time.Location
+	now      int64
 }
 
 // Prepare checks a statement and plans it. parameterTypes may be short or have nil entries; the other types are inferred.
@@ -56,8 +64,9 @@ func (s *Session) tryCachedSchemas(ctx context.Context, tree ast.Node, parameter
 type bindOptions struct {
 	planOptions
 	reloadsSchemas bool
-	// tables, if set, are those of an earlier plan of the statement.
-	tables []table
+	// tables and literalClock, if set, are those of an earlier plan of the statement.
+	tables       []table
+	literalClock literalClock
 }
 
 func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTypes []*value.Type, options bindOptions) *Statement {
@@ -73,7 +82,8 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 		tree = command.Query
 	}
 	context := s.NewContext(ctx)
-	context.Memory = s.newPlanBudget()
+	clock := cmp.Or(options.literalClock, literalClock{context.Location, context.Now})
+	context.Memory, context.Location, context.Now = s.newPlanBudget(), clock.location, clock.now
 	defer context.Memory.ReleaseAll()
 	options.planOptions = cmp.Or(options.planOptions, s.firstPlanOptions)
 	b := &binder{builder: builder{context: &context, planSummary: planSummary{planOptions: options.planOptions}}, session: s, reloadsSchemas: options.reloadsSchemas, tables: options.tables, rowKeys: map[int][]*expression{}}
@@ -86,7 +96,7 @@ func (s *Session) bindStatement(ctx context.Context, tree ast.Node, parameterTyp
 	outputs := query.getExpressions()
 	plan := b.optimizePlan(query.plan, outputs...)
 	statement.ParameterTypes, statement.readsSettings, statement.expandsStar = getTypes(mapSlice(b.parameters, requireTyped)), b.readsSettings, b.expandsStar
-	statement.query = &boundQuery{planSummary: b.planSummary, plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount, byteCount: b.byteCount}
+	statement.query = &boundQuery{planSummary: b.planSummary, plan: plan, outputs: outputs, parameters: b.parameters, literals: b.literals, tables: b.tables, slotCount: b.slotCount, byteCount: b.byteCount, literalClock: clock}
 	if statement.Columns = describeColumns(query.columns); tree != statement.tree {
 		statement.Columns = []Column{{"QUERY PLAN", value.Text}}
 	}
