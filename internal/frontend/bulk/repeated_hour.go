@@ -109,11 +109,14 @@ func (r *repeatedHourResolver) resolveSeries(series []byte, lines []seriesLine, 
 	if !decideByRestart(lines) {
 		decideByPairs(lines)
 	}
-	isRetransmission := mayBeRetransmission(lines)
+	isUndecided, err := mayBeOneOccurrence(lines)
+	if err != nil {
+		return err
+	}
 	for index := range lines {
 		if line := &lines[index]; line.phase != 0 {
 			line.occurrence = selectOccurrence(line.phase > 0)
-		} else if line.occurrence == "" || isRetransmission {
+		} else if line.occurrence == "" || isUndecided {
 			line.occurrence = r.ambiguousTime
 		}
 	}
@@ -144,21 +147,33 @@ func (r *repeatedHourResolver) resolveSeries(series []byte, lines []seriesLine, 
 	return nil
 }
 
-// mayBeRetransmission reports whether each line of the later occurrence equals one of the earlier,
-// while no line after the repeated interval shows that the series has reached the later occurrence.
-func mayBeRetransmission(lines []seriesLine) bool {
+// mayBeOneOccurrence reports whether each cell of the later occurrence equals one of the earlier, as in a retransmission, or is in
+// a column that the earlier lacks, as a second register is, while no line after the repeated interval shows that the series has reached the later occurrence.
+func mayBeOneOccurrence(lines []seriesLine) (bool, error) {
 	if slices.ContainsFunc(lines, func(line seriesLine) bool { return line.phase > 0 }) {
-		return false
+		return false, nil
 	}
-	earlierRecords := map[string]bool{}
-	for _, line := range lines {
-		if line.occurrence == AmbiguousTimeEarlier {
-			earlierRecords[string(line.records)] = true
+	var decoded client.Row
+	earlierColumns, earlierCells := map[[2]string]bool{}, map[string]bool{}
+	for _, occurrence := range []string{AmbiguousTimeEarlier, AmbiguousTimeLater} {
+		for _, line := range lines {
+			if line.occurrence != occurrence || len(line.records) == 0 {
+				continue
+			}
+			if _, err := spool.DecodeRecord(line.records, &decoded); err != nil {
+				return false, err
+			}
+			for index, cell := range decoded.Cells {
+				column, encoding := [2]string{string(cell.Family), string(cell.Qualifier)}, string(spool.AppendRecord(nil, decoded.Key, decoded.Cells[index:index+1]))
+				if occurrence == AmbiguousTimeEarlier {
+					earlierColumns[column], earlierCells[encoding] = true, true
+				} else if earlierColumns[column] && !earlierCells[encoding] {
+					return false, nil
+				}
+			}
 		}
 	}
-	return !slices.ContainsFunc(lines, func(line seriesLine) bool {
-		return line.occurrence == AmbiguousTimeLater && !earlierRecords[string(line.records)]
-	})
+	return true, nil
 }
 
 // columnDistances describes the times of one column of a series, relative to the first times of their lines.
