@@ -43,7 +43,7 @@ func isOrdinaryWord(value string) bool {
 
 func escapeAnyField(value string) string {
 	switch {
-	case value == "" || !isPlainText(value) || strings.TrimSpace(value) != value || unescapeField(value) != value ||
+	case value == "" || !isPlainText(value) || strings.TrimSpace(value) != value || unescapeField(value) != value || strings.HasPrefix(value, byteOrderMark) ||
 		(strings.ContainsAny(value, ",;\t\n") && embeddedFormulaPattern.MatchString(value)):
 		return quoteField(value)
 	case strings.IndexByte(formulaPrefixes, value[0]) >= 0 && !negativeNumberPattern.MatchString(value):

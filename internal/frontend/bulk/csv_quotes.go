@@ -19,6 +19,8 @@ type fieldParser struct {
 	*csv.Reader
 	// unparsed is the input from InputOffset on, as far as Reader has read it.
 	unparsed bytes.Buffer
+	// beginsWithMark is set if the last record begins with a byte-order mark outside quotes.
+	beginsWithMark bool
 }
 
 func newFieldParser(source io.Reader, delimiter rune) *fieldParser {
@@ -32,6 +34,7 @@ func (p *fieldParser) readFields() (record []string, line int, err error) {
 	startOffset := p.InputOffset()
 	record, err = p.Read()
 	text := p.unparsed.Next(int(p.InputOffset() - startOffset))
+	p.beginsWithMark = len(record) > 0 && strings.HasPrefix(record[0], byteOrderMark) && bytes.HasPrefix(bytes.TrimLeft(text, "\r\n"), []byte(byteOrderMark))
 	if parseErr, found := errors.AsType[*csv.ParseError](err); found && errors.Is(err, csv.ErrBareQuote) {
 		quoted := textFormulaPattern.ReplaceAll(text, []byte("$1$2$3"))
 		second := newCSVParser(bytes.NewReader(quoted), p.Comma)

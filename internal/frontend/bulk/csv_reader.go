@@ -98,6 +98,10 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 		if err != nil {
 			return client.Row{}, r.line, err
 		}
+		hasHeader := len(r.options.ColumnNames) == 0
+		if r.parser.beginsWithMark && !hasHeader { // Each of several concatenated files can begin with one.
+			record[0] = strings.TrimSpace(strings.TrimLeft(record[0], byteOrderMark))
+		}
 		if !slices.ContainsFunc(record, func(text string) bool { return strings.TrimSpace(text) != "" }) {
 			continue
 		}
@@ -108,6 +112,9 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 		}
 		if !r.options.HasSingleHeader && r.header.resemblesTitle(record) {
 			return client.Row{}, r.line, &lineError{r.line, errors.New("resembles a title above the header; --single-header reads it as a row")}
+		}
+		if r.parser.beginsWithMark && hasHeader && !r.header.isOfExport() { // Exports up to release 0.6.0 do not escape it.
+			return client.Row{}, r.line, &lineError{r.line, errors.New("begins with a byte-order mark, but is no header; remove the mark, or quote the field if it is data")}
 		}
 		var result client.Row
 		err = r.parseFields(record)

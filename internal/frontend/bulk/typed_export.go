@@ -141,9 +141,6 @@ func (e *exporter) exportTypedCSV(output io.Writer) error {
 	for _, index := range e.typed.columns {
 		names = append(names, EscapeField(e.typed.schema.Columns[index].Name))
 	}
-	if strings.HasPrefix(names[0], byteOrderMark) {
-		names[0] = quoteField(names[0])
-	}
 	newWriter := func() *typedCSVWriter {
 		w := &typedCSVWriter{schema: e.typed.schema, columns: e.typed.columns, csvEncoder: csvEncoder{output: output, header: csvHeader{names: parseNames(names)}, record: make([]string, len(names))}}
 		if w.writer = csv.NewWriter(&w.text); e.Format == FormatTSV {
