@@ -37,7 +37,7 @@ Portals that sort by local time list the hour in pairs (02:00, 02:00, 02:30, 02:
 
 ## Data sets
 
-A directory's `name=value` subdirectories are columns. Storing those in the argument's own path too would have added cells to existing imports of `year=2024/a.csv`, so they serve only the key and the timestamp. pandas and Spark write a line without a value for each missing reading, so the summary counts such lines; only a key that consumes every column is still an error.
+A directory's `name=value` subdirectories are columns. Storing those in the argument's own path too would have added cells to existing imports of `year=2024/a.csv`, so they serve only the key, the timestamp and the columns of a schema. pandas and Spark write a line without a value for each missing reading, so the summary counts such lines; only a key that consumes every column is still an error.
 
 ## Ambiguous text
 

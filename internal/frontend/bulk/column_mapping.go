@@ -213,14 +213,19 @@ func (m *recordMapper) mapKeyParts(names []string) {
 		return a.Literal == b.Literal && a.Width == b.Width && a.TimeUnit == b.TimeUnit
 	})
 	m.schemaParts, m.mayHaveOtherKeys = make([]*schema.KeyPart, len(m.template)), m.isStoredForm || (m.keySource == keyFromFlag && !hasSchemaForm)
-	if m.keySource == keyFromColumn || m.isStoredForm {
+	if m.misplacedName = ""; m.keySource == keyFromColumn || m.isStoredForm {
 		return
 	}
-	fieldIndexes := m.keyIndexes
+	fieldIndexes, previousKeyIndex := m.keyIndexes, -1
+	hasSchemaPartCount := len(slices.DeleteFunc(slices.Clone(m.template), func(part keyPart) bool { return len(part.Columns) == 0 })) == len(m.schema.KeyParts)
 	for partIndex, part := range m.template {
 		if len(part.Columns) == 1 {
 			if index, _ := m.findSchemaColumn(names[fieldIndexes[0]]); index >= 0 && m.schema.Columns[index].KeyIndex >= 0 {
-				m.schemaParts[partIndex] = &m.schema.KeyParts[m.schema.Columns[index].KeyIndex]
+				keyIndex := m.schema.Columns[index].KeyIndex
+				if keyIndex < previousKeyIndex || (hasSchemaPartCount && keyIndex != partIndex) {
+					m.misplacedName = names[fieldIndexes[0]]
+				}
+				m.schemaParts[partIndex], previousKeyIndex = &m.schema.KeyParts[keyIndex], keyIndex
 			} else if hasSchemaForm {
 				m.schemaParts[partIndex] = &m.schema.KeyParts[partIndex]
 			}
@@ -271,10 +276,11 @@ func (m *recordMapper) mapField(index int, name string) (target [2]string, err e
 
 // addPartitionColumns sets partitionFields, and returns names with theirs. A record's own
 // column takes precedence, and then the innermost directory.
-func (m *recordMapper) addPartitionColumns(names []string) []string {
-	names, m.partitionFields = slices.Clip(names), nil
+func (m *recordMapper) addPartitionColumns(recordNames []string) (names []string) {
+	names, m.partitionFields = slices.Clip(recordNames), nil
 	for _, column := range slices.Backward(m.options.partitionColumns) {
-		isUsed := column.isStored && !slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, column.name) })
+		isStored := column.isStored || (m.isMissingSchemaCell(column.name, names) && !m.hasStoredNames(recordNames))
+		isUsed := isStored && !slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, column.name) })
 		if m.template.hasColumn(column.name) || m.timestampTemplate.hasColumn(column.name) {
 			isUsed = findColumn(names, column.name) < 0
 		}
@@ -283,6 +289,15 @@ func (m *recordMapper) addPartitionColumns(names []string) []string {
 		}
 	}
 	return names
+}
+
+// isMissingSchemaCell reports whether name stands for a column of the schema outside the key, and none of names does.
+func (m *recordMapper) isMissingSchemaCell(name string, names []string) bool {
+	columnIndex, _ := m.findSchemaColumn(name)
+	return columnIndex >= 0 && m.schema.Columns[columnIndex].KeyIndex < 0 && !slices.ContainsFunc(names, func(other string) bool {
+		otherIndex, _ := m.findSchemaColumn(other) // mapField reports the error.
+		return otherIndex == columnIndex
+	})
 }
 
 // findFamilyPrefix returns the FAMILY of the name FAMILY:QUALIFIER, or "" if it is not among families.

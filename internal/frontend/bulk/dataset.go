@@ -24,8 +24,8 @@ var metadataNamePattern = regexp.MustCompile(`^(_SUCCESS|_temporary|_(common_|sp
 type partitionColumn struct {
 	name  string
 	value field
-	// isStored is unset for a directory that the user has named, whose column only the key
-	// and the timestamp can use.
+	// isStored is unset for a directory that the user has named, whose column only the key,
+	// the timestamp and a column of the schema can use.
 	isStored bool
 }
 

@@ -26,6 +26,8 @@ type typedMapper struct {
 	mayHaveOtherKeys bool
 	// schemaParts has, for each part of the template, nil or the part of the schema's key that it is.
 	schemaParts []*schema.KeyPart
+	// misplacedName is empty, or a column of --key that has the name of another part of the schema's key.
+	misplacedName string
 	// typedColumns has, for each field, nil or the column of its cell. isOther is set if it may be a misnamed column.
 	typedColumns []*schema.Column
 	isOther      []bool
@@ -142,6 +144,10 @@ func (m *recordMapper) checkTypes(next client.Row) error {
 			return nil
 		}
 		return fmt.Errorf("key %.64q does not fit the schema's key %s", next.Key, m.schema.Definition.Key)
+	}
+	if m.misplacedName != "" && !m.options.AllowsOtherColumns {
+		return contradictionError{fmt.Errorf("column %.64q has another position in --key than in the schema's key %s, so queries would read it as another column; reorder --key, or pass %s",
+			m.misplacedName, m.schema.Definition.Key, otherColumnsFlag)}
 	}
 	for index := range next.Cells {
 		cell := &next.Cells[index]
