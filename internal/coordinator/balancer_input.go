@@ -122,9 +122,17 @@ func (b *balancer) getSplitLimits(servers []*planning.Candidate) planning.SplitL
 }
 
 // isEmptied reports whether a region has lost all its rows. A region that never had one
-// was split off for rows to come.
+// was split off for rows to come. Merges would gather retained changes on three disks, so those must be few.
 func isEmptied(manifest *pb.Manifest, report *pb.RegionReport) bool {
-	return manifest.HasHeldRows && report.MemtableBytes == 0 && !manifest.MayHaveRows()
+	const maxChangeBytes = 1 << 20
+	if !manifest.HasHeldRows || report.MemtableBytes > 0 || manifest.MayHaveRows() {
+		return false
+	}
+	var changeBytes uint64
+	for _, file := range manifest.ChangeLog.GetFiles() {
+		changeBytes += file.ReferencedBytes
+	}
+	return changeBytes <= maxChangeBytes
 }
 
 // mayRefuseMerge reports whether a region has a frozen TTL clock that a replay may need, a clock in the future, or
