@@ -28,11 +28,10 @@ func (a *admin) checkRestoreOnce(ctx context.Context, restore partRestore, parts
 		if isPassed, err = hasPassed(); isPassed || err != nil || loadErr != nil {
 			return err
 		}
-		catalog := a.tracker.getCatalog()
-		if err := checkRestorable(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
+		if err := checkRestorable(restore.snapshot, a.tracker.getCatalog().GetTable(restore.tableID)); err != nil {
 			return err
 		}
-		return protection.CheckRange(ctx, a.pool, catalog, restore.tableID, keys)
+		return protection.CheckRange(ctx, a.pool, a.tracker.getCatalog, restore.tableID, keys)
 	})
 	if isPassed {
 		return nil

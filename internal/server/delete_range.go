@@ -52,7 +52,7 @@ func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Res
 // keys. The caller calls unregister when that write has ended.
 func (s *Server) admitRangeDeletion(ctx context.Context, tableID uint64, keys row.Range) (unregister func(), _ error) {
 	unregister = s.pendingDeletions.RegisterDeletion(tableID, row.Range{Start: bytes.Clone(keys.Start), End: bytes.Clone(keys.End)})
-	if err := protection.CheckRange(ctx, s.controlPool, s.GetCatalog(), tableID, keys); err != nil {
+	if err := protection.CheckRange(ctx, s.controlPool, s.GetCatalog, tableID, keys); err != nil {
 		unregister()
 		return nil, err
 	}

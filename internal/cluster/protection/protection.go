@@ -48,8 +48,8 @@ func CheckOperation(table *pb.Table, operation string) error {
 // CheckRange refuses to delete or replace keys of a protected table if they cover all of its
 // rows. It asks the regions' owners through peers, and fails with rpc.CodeUnavailable if
 // the answer depends on one that does not reply, or on a pending deletion or restore.
-func CheckRange(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range) error {
-	return checkRemainingRows(ctx, peers, snapshot, tableID, keys, CheckOperation(snapshot.GetTable(tableID), "a key range that covers every row"))
+func CheckRange(ctx context.Context, peers *rpc.Pool, getCatalog func() *catalog.Snapshot, tableID uint64, keys row.Range) error {
+	return checkRemainingRows(ctx, peers, getCatalog, tableID, keys, CheckOperation(getCatalog().GetTable(tableID), "a key range that covers every row"))
 }
 
 // SimulateCheck returns the result that CheckRange would have if the table were protected, for the change
@@ -67,16 +67,17 @@ func SimulateCheck(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snaps
 	}
 	ctx, cancel := context.WithTimeout(ctx, simulationTimeout)
 	defer cancel()
+	getCatalog := func() *catalog.Snapshot { return snapshot }
 	var coversRow, isEmpty bool
 	var search sync.WaitGroup
 	search.Go(func() { // Either search can take the whole timeout, and a pass of one ends the other.
 		var err error
-		coversRow, err = newRowFinder(peers, snapshot, tableID).findRow(ctx, keys)
+		coversRow, err = newRowFinder(peers, getCatalog, tableID).findRow(ctx, keys)
 		if isEmpty = !coversRow && err == nil; isEmpty {
 			cancel()
 		}
 	})
-	err := checkRemainingRows(ctx, peers, snapshot, tableID, keys, errCoversEveryRow)
+	err := checkRemainingRows(ctx, peers, getCatalog, tableID, keys, errCoversEveryRow)
 	if err == nil {
 		cancel()
 	}
@@ -98,7 +99,7 @@ func SimulateRestoreCheck(ctx context.Context, peers *rpc.Pool, getCatalog func(
 	const maxFailureCount, retryInterval = 3, time.Second
 	check := SimulateCheck(ctx, peers, getCatalog(), tableID, keys)
 	for failureCount := 0; check.Result == change.CheckIncomplete && failureCount < maxFailureCount; {
-		finder := newRowFinder(peers, getCatalog(), tableID)
+		finder := newRowFinder(peers, getCatalog, tableID)
 		switch coversRow, err := finder.findRow(ctx, keys); {
 		case coversRow:
 			return check, nil
@@ -114,11 +115,11 @@ func SimulateRestoreCheck(ctx context.Context, peers *rpc.Pool, getCatalog func(
 }
 
 // checkRemainingRows returns refusal, which may be nil, if keys cover all rows of the table.
-func checkRemainingRows(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range, refusal error) error {
+func checkRemainingRows(ctx context.Context, peers *rpc.Pool, getCatalog func() *catalog.Snapshot, tableID uint64, keys row.Range, refusal error) error {
 	if refusal == nil || keys.IsUnbounded() {
 		return refusal
 	}
-	finder := newRowFinder(peers, snapshot, tableID)
+	finder := newRowFinder(peers, getCatalog, tableID)
 	finder.skipsPendingDeletions = true
 	if leavesRow, err := finder.findRow(ctx, listOutsideRanges(keys)...); leavesRow || err != nil {
 		return err
@@ -131,7 +132,7 @@ func checkRemainingRows(ctx context.Context, peers *rpc.Pool, snapshot *catalog.
 	if hasPendingRow, err := finder.findRow(ctx, listOutsideRanges(keys)...); !hasPendingRow {
 		return cmp.Or(err, refusal)
 	}
-	return rpc.Errorf(rpc.CodeUnavailable, "deletion_protection waits for a concurrent deletion or restore of the other rows of table %q", snapshot.GetTable(tableID).Name)
+	return rpc.Errorf(rpc.CodeUnavailable, "deletion_protection waits for a concurrent deletion or restore of the other rows of table %q", finder.snapshot.GetTable(tableID).GetName())
 }
 
 func listOutsideRanges(keys row.Range) (outside []row.Range) {
@@ -148,12 +149,15 @@ type rowFinder struct {
 	peers    *rpc.Pool
 	snapshot *catalog.Snapshot
 	routes   []*pb.Route
+	// getCatalog shows an owner that has been fenced since snapshot.
+	getCatalog func() *catalog.Snapshot
 
 	skipsPendingDeletions bool
 }
 
-func newRowFinder(peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64) rowFinder {
-	return rowFinder{peers: peers, snapshot: snapshot, routes: slices.Collect(snapshot.IterateRoutes(tableID))}
+func newRowFinder(peers *rpc.Pool, getCatalog func() *catalog.Snapshot, tableID uint64) rowFinder {
+	snapshot := getCatalog()
+	return rowFinder{peers: peers, snapshot: snapshot, routes: slices.Collect(snapshot.IterateRoutes(tableID)), getCatalog: getCatalog}
 }
 
 func (f rowFinder) hasLiveOwners(keys row.Range) bool {
@@ -189,7 +193,7 @@ func (f rowFinder) callOwner(ctx context.Context, route *pb.Route, keys row.Rang
 		return false, nil
 	}
 	owner := f.snapshot.GetServer(route.ServerId)
-	if !owner.GetLive() {
+	if !owner.GetLive() || !f.getCatalog().GetServer(route.ServerId).GetLive() {
 		return false, rpc.Errorf(rpc.CodeUnavailable, "it has no live owner")
 	}
 	ctx, cancel := context.WithTimeout(ctx, findRowTimeout)
