@@ -23,3 +23,16 @@ A server had 0.02 cores, and needs 0.014 when idle among 60. The run therefore s
 ## With eight cores
 
 **The question.** With the coordinators that the manual asks for, do 960 servers reach a measured load? Does a saturated machine return after the fix of K13, and does every acknowledged write survive a power loss of all machines? One machine cannot run that many servers, so this needs the same 60.
+
+**They do not reach it.** In one run with 20,000 regions, the coordinators kept their leader, but the servers' machines stayed saturated from the first flush on, also without load. A server had about a sixth of a core. That is [K13](bug-K13-overload-fences-servers.md).
+
+**240 servers do.** The same machines then ran four servers each, at 931821e6, with confirmed reads, 10,000 regions and 16,500 operations a second. The round trip was at least 2 ms. This is one run of 300 s:
+
+| Fault | Result |
+| --- | --- |
+| None | Median get 4.3 ms; read p99 of 9 to 45 ms in intervals of 5 s |
+| 200 busy loops on one machine for 45 s | Read p99 up to 30 ms. All servers were live 10 s later. |
+| One machine paused for 12 s | Read p99 up to 15 ms |
+| All servers and then all coordinators lost their unsynced writes, and started 3 s and 1 s later | The longest request took 6.0 s. |
+
+No request failed, no reply was wrong, and the final scan of 3,345,497 rows had every acknowledged write. The power loss was simulated: it keeps direct writes, and tears no block. The two runs took 69 core-hours.

@@ -3,7 +3,7 @@
 package release
 
 // Name is the release of this binary.
-const Name = "0.6.1-dev"
+const Name = "0.6.1"
 
 // ClusterVersion is a cluster version.
 type ClusterVersion uint32
