@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** an independent model tester, known-a-f.
 
-**Symptom.** A virtual machine resumes from a memory snapshot, or from a pause that froze its clock. Until its lease ends by its own clock, or a reply ends it, it answers reads of a region that has had another owner meanwhile. That is 50 to 100 ms on a calm network. No machine was frozen, so this is known only from the code.
+**Symptom.** A virtual machine resumes from a memory snapshot, or from a pause that froze its clock. Until its lease ends by its own clock, or a reply ends it, it answers reads of a region that has had another owner meanwhile. That is 50 to 100 ms on a calm network. A model tester later froze a real server's clocks: with `--confirm-reads=false`, six of nine kinds of read were stale, and by default none.
 
 The report suspected a suspend, which is safe. Linux adds a suspend to the wall clock and to `CLOCK_BOOTTIME` in one function, `__timekeeping_inject_sleeptime`, so the next `GetUptime` sees the difference and measures it. In a time namespace whose boot clock was 100 s ahead, the measurement returned 100 s.
 
@@ -18,7 +18,7 @@ No answer that rests on the lease leaves the server until a quorum of the lease 
 - One round is in flight, to the two other replicas of one segment. They answer without a goroutine, and neither side takes the mutex of the heartbeats.
 - A replica is late after 2 ms plus four mean round trips. The server then asks the other segment. While every segment has a late or failed replica, it asks the coordinators without a delay.
 - The grant of a heartbeat that followed the read counts too. So wherever the lease is renewed, even by datagrams alone, reads go on.
-- Held replies are charged to the memory budget. A connection pauses at 1 MiB of them, or at 64 KiB once the server has 8 MiB.
+- Held replies are charged to the memory budget. A connection pauses at 64 KiB of them plus its credit, which is what it writes in 50 ms, at most 1 MiB, and 8 MiB for the whole server ([B3140](bug-B3140-slow-clients-take-reply-credit.md)).
 
 The message is an ordinary heartbeat without a lease, so nodes of 0.6.0 answer it, and clients see no change. `--confirm-reads=false` restores the old behavior, except that deletion protection then waits for a valid lease.
 
@@ -48,7 +48,7 @@ Gets a second of one client in a closed loop, with three servers on six cores of
 | 256, 100 bytes | 160,000 and 167,000 | 191,000 | 191,000 |
 | 64, 20 kB | 27,900 and 31,100 | 27,400 | 29,700 |
 
-With a dead server of three, the coordinators confirm. With paused coordinators, the figures were those of the healthy cluster. Across a network, each read takes one to two further round trips between servers; that was not measured.
+With a dead server of three, the coordinators confirm. With paused coordinators, the figures were those of the healthy cluster. Across a network, each read takes one to two further round trips between servers. With 1 and 4 ms between the nodes, one connection got 12,300 and 5,200 values of 20 kB a second, against 27,800 and 19,100 from the lease alone.
 
 ## Rejected
 

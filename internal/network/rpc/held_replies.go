@@ -1,6 +1,9 @@
 package rpc
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// heldBatchBytes is what a heldReplies is charged for itself and for its entry in the gate.
@@ -10,6 +13,8 @@ const (
 	// With pauseBacklogBytes alone, a connection would carry only that much in each round trip of the gate.
 	// So further replies use credit, within these bounds for one connection and for the server.
 	maxConnectionCreditBytes, maxServerCreditBytes = 1 << 20, 8 << 20
+	// A connection's credit is also at most what it writes in creditInterval, so slow ones cannot use up the server's.
+	creditInterval = 50 * time.Millisecond
 )
 
 // ReplyGate decides whether held replies may be sent.
@@ -71,9 +76,26 @@ func (c *serverConn) submitHeldReplies() {
 
 func (h *heldReplies) getChargedBytes() int64 { return int64(heldBatchBytes + len(h.frames)) }
 
+// creditMeter measures the rate of a connection's writes.
+type creditMeter struct {
+	startTime time.Time
+	// startBytes is frameWriter.releasedBytes at startTime, and previousBytes the mean for a creditInterval before that.
+	startBytes, previousBytes int64
+}
+
+// measureBytes returns the bytes that were written in the current or the previous creditInterval, whichever is more.
+func (m *creditMeter) measureBytes(releasedBytes int64) int64 {
+	if elapsed := time.Since(m.startTime); elapsed >= creditInterval {
+		m.previousBytes = (releasedBytes - m.startBytes) / int64(elapsed/creditInterval)
+		m.startTime, m.startBytes = time.Now(), releasedBytes
+	}
+	return max(m.previousBytes, releasedBytes-m.startBytes)
+}
+
 func (c *serverConn) tryAcquireCredit(byteCount int64) (isAcquired bool) {
+	limitBytes := min(c.creditMeter.measureBytes(c.writer.releasedBytes.Load()), maxConnectionCreditBytes)
 	connectionBytes, serverBytes := c.addCredit(byteCount)
-	if isAcquired = connectionBytes <= maxConnectionCreditBytes && serverBytes <= maxServerCreditBytes; !isAcquired {
+	if isAcquired = connectionBytes <= limitBytes && serverBytes <= maxServerCreditBytes; !isAcquired {
 		c.addCredit(-byteCount)
 	}
 	return isAcquired

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"io"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -39,7 +40,7 @@ func TestHeldRepliesWaitForTheirGateAndPauseTheConnection(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 			require.Zero(t, answeredCount.Load())
-			require.InDelta(t, maxConnectionCreditBytes+pauseBacklogBytes, handledCount.Load()*replyBytes, 2*replyBatchBytes)
+			require.Less(t, handledCount.Load()*replyBytes, int64(pauseBacklogBytes+2*replyBatchBytes))
 			for len(gate) > 0 {
 				(<-gate)(result)
 				time.Sleep(10 * time.Millisecond)
@@ -51,31 +52,66 @@ func TestHeldRepliesWaitForTheirGateAndPauseTheConnection(t *testing.T) {
 	}
 }
 
-func TestConnectionsThatEndReturnTheirCredit(t *testing.T) {
+// delayGate releases replies after its duration.
+type delayGate time.Duration
+
+func (g delayGate) ConfirmLease(onResult func(error)) {
+	time.AfterFunc(time.Duration(g), func() { onResult(nil) })
+}
+
+func TestCreditIsBoundedAndGoesToFastConnections(t *testing.T) {
+	const gateDelay, replyBytes, slowCount = 10 * time.Millisecond, 20_000, 12
 	synctest.Test(t, func(t *testing.T) {
-		_, server, first := startMemoryPair(t)
-		gate := make(channelGate, 1000)
+		fabric, server, first := startMemoryPair(t)
+		fabric.SetDelay(0, 0)
 		server.Handle(methodCustom, func(call *Call) {
-			call.HoldReply(gate)
-			call.Reply(make([]byte, pauseBacklogBytes))
+			call.HoldReply(delayGate(gateDelay))
+			call.Reply(make([]byte, replyBytes))
 		})
-		var clients []*Client
-		for range 10 {
-			client := NewClient(first.network, first.address)
-			clients = append(clients, client)
+		for range slowCount {
+			conn := dialRaw(t, first)
+			_, err := conn.Write(bytes.Repeat(appendFrame(nil, header{kind: uint8(methodCustom)}, nil), 1000))
+			require.NoError(t, err)
+			go func() {
+				defer conn.Close()
+				for range 120 {
+					_, _ = io.CopyN(io.Discard, conn, 32<<10) // A lost connection fails the count below.
+					time.Sleep(100 * time.Millisecond)
+				}
+			}()
+		}
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, slowCount, server.connectionCount.Load())
+		measurePeakCredit := func() (peakBytes int64) {
 			for range 20 {
+				time.Sleep(gateDelay)
+				synctest.Wait()
+				peakBytes = max(peakBytes, server.creditBytes.Load())
+			}
+			return peakBytes
+		}
+		require.Less(t, measurePeakCredit(), int64(maxConnectionCreditBytes/2))
+
+		startClient := func() *Client {
+			client := NewClient(first.network, first.address)
+			for range 2000 {
 				client.Send(methodCustom, nil, func([]byte, error) {})
 			}
+			return client
 		}
-		time.Sleep(time.Second)
-		require.InDelta(t, maxServerCreditBytes, server.creditBytes.Load(), 2*pauseBacklogBytes)
+		clients := []*Client{startClient()}
+		require.InDelta(t, maxConnectionCreditBytes, measurePeakCredit(), maxConnectionCreditBytes/2)
+		for range 9 {
+			clients = append(clients, startClient())
+		}
+		peakBytes := measurePeakCredit()
+		require.LessOrEqual(t, peakBytes, int64(maxServerCreditBytes))
+		require.Greater(t, peakBytes, int64(maxServerCreditBytes/2))
+
 		for _, client := range clients {
 			client.Close()
 		}
-		for len(gate) > 0 {
-			(<-gate)(nil)
-			time.Sleep(10 * time.Millisecond)
-		}
+		time.Sleep(2 * stallTimeout)
 		require.Zero(t, server.creditBytes.Load())
 	})
 }

@@ -70,6 +70,7 @@ type serverConn struct {
 	usedQuantumBytes int
 	// admissionMilliseconds is how long the current frame has waited for memory.
 	admissionMilliseconds uint32
+	creditMeter           creditMeter
 	// cancelPoll is nil, or ends the context of the latest poll.
 	cancelPoll context.CancelFunc
 	// expectedNode is nil unless the caller's expectation has failed, or may still fail.

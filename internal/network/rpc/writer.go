@@ -45,6 +45,8 @@ type frameWriter struct {
 	// unwrittenBytes are queued or being written. unreservedBytes is the part that no
 	// reservation covers.
 	unwrittenBytes, unreservedBytes atomic.Int64
+	// releasedBytes counts all that have left the queue.
+	releasedBytes atomic.Int64
 
 	mutex       sync.Mutex
 	first, last *buffer // the queue
@@ -182,6 +184,7 @@ func (w *frameWriter) dropQueue() {
 
 func (w *frameWriter) releaseBuffer(released *buffer) {
 	w.unwrittenBytes.Add(-int64(len(released.data)))
+	w.releasedBytes.Add(int64(len(released.data)))
 	w.unreservedBytes.Add(-int64(released.unreservedBytes))
 	released.returnToPool()
 }
