@@ -284,7 +284,7 @@ SELECT meter_id, time FROM readings WHERE kwh * $1::int + $2 > 9 ORDER BY kwh - 
 SELECT sum(1 / (meter_id - 42)) FROM readings
 SELECT 1 / (meter_id - 2) FROM meters ORDER BY meter_id
 SELECT 1 / (meter_id - 100) FROM meters ORDER BY meter_id
-SELECT E'\303\244\v\x41\x\1011', U&'\00e4\+01F600\D83D\DE00\\', $a$'$$a$, 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaäb
+SELECT E'\303\244\v\x41\x\1011', U&'\00e4\+01F600\D83D\DE00\\', $a$'$$a$, 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaä
 SELECT sum(feeder_id) OVER (w) FROM feeders WINDOW w AS (ORDER BY feeder_id ROWS 1 PRECEDING)
 SELECT sum(feeder_id) OVER (w), sum(feeder_id) OVER v FROM feeders WINDOW w AS (ORDER BY feeder_id), v AS (ORDER BY feeder_id ROWS 1 PRECEDING)
 WITH RECURSIVE a(s, n, m, k) AS (SELECT 'a'::varchar(3), 1.5, rate, 1::numeric(2) + 1 FROM meters UNION SELECT (s || 'b')::varchar(3), (n + 1)::numeric(4, 2), m + 1, k FROM a WHERE n < 5) SELECT * FROM a
