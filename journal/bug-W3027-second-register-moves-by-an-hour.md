@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** Two lines of one time counted as its two occurrences unless they were equal.
 - **Fix:** `mayBeOneOccurrence` compares cells instead of lines. Without a time after the repeated hour, the order decides only if the later lines have a cell that the earlier lack, in a column that the earlier have.
 - **Rejected:** A condition in `decideByPairs` alone, which misses a file that lists one register after the other.
-- **Cost:** A series that ends in the repeated hour, and has no value in one of its occurrences, now needs `--ambiguous-time` or offsets.
+- **Cost:** A series that ends in the repeated hour, and has other columns in each occurrence, now needs `--ambiguous-time` or offsets.
 - **Test:** `TestSecondRegisterIsNoSecondOccurrence`.

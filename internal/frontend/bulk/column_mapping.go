@@ -217,12 +217,12 @@ func (m *recordMapper) mapKeyParts(names []string) {
 		return
 	}
 	fieldIndexes, previousKeyIndex := m.keyIndexes, -1
-	hasSchemaPartCount := len(slices.DeleteFunc(slices.Clone(m.template), func(part keyPart) bool { return len(part.Columns) == 0 })) == len(m.schema.KeyParts)
+	hasSchemaLiterals := slices.EqualFunc(m.template, m.schemaTemplate, func(a, b keyPart) bool { return a.Literal == b.Literal })
 	for partIndex, part := range m.template {
 		if len(part.Columns) == 1 {
 			if index, _ := m.findSchemaColumn(names[fieldIndexes[0]]); index >= 0 && m.schema.Columns[index].KeyIndex >= 0 {
 				keyIndex := m.schema.Columns[index].KeyIndex
-				if keyIndex < previousKeyIndex || (hasSchemaPartCount && keyIndex != partIndex) {
+				if keyIndex < previousKeyIndex || (hasSchemaLiterals && keyIndex != partIndex) {
 					m.misplacedName = names[fieldIndexes[0]]
 				}
 				m.schemaParts[partIndex], previousKeyIndex = &m.schema.KeyParts[keyIndex], keyIndex

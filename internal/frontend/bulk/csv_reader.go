@@ -113,7 +113,7 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 		if !r.options.HasSingleHeader && r.header.resemblesTitle(record) {
 			return client.Row{}, r.line, &lineError{r.line, errors.New("resembles a title above the header; --single-header reads it as a row")}
 		}
-		if r.parser.beginsWithMark && hasHeader && !r.header.isOfExport() { // Exports up to release 0.6.0 do not escape it.
+		if r.parser.beginsWithMark && hasHeader && record[0] != byteOrderMark+"sep=" && !r.header.isOfExport() { // Exports up to release 0.6.0 do not escape it.
 			return client.Row{}, r.line, &lineError{r.line, errors.New("begins with a byte-order mark, but is no header; remove the mark, or quote the field if it is data")}
 		}
 		var result client.Row

@@ -131,7 +131,7 @@ func ListSources(path string, options *ImportOptions) ([]Source, int64, error) {
 	case !info.IsDir():
 		lister.addFile(path, info, appendPartitionColumns(nil, filepath.Dir(path), false))
 	default:
-		err = lister.addDirectory(path, nil, appendPartitionColumns(nil, path, false))
+		err = lister.addDirectory(path, nil, appendPartitionColumns(nil, filepath.Clean(path), false))
 	}
 	if err == nil && len(lister.sources) == 0 {
 		err = fmt.Errorf("directory %s has no CSV, JSON Lines or Parquet file", path)

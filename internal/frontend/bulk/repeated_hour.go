@@ -154,6 +154,7 @@ func mayBeOneOccurrence(lines []seriesLine) (bool, error) {
 		return false, nil
 	}
 	var decoded client.Row
+	var hasLaterLine, hasLaterCell bool
 	earlierColumns, earlierCells := map[[2]string]bool{}, map[string]bool{}
 	for _, occurrence := range []string{AmbiguousTimeEarlier, AmbiguousTimeLater} {
 		for _, line := range lines {
@@ -162,6 +163,9 @@ func mayBeOneOccurrence(lines []seriesLine) (bool, error) {
 			}
 			if _, err := spool.DecodeRecord(line.records, &decoded); err != nil {
 				return false, err
+			}
+			if occurrence == AmbiguousTimeLater {
+				hasLaterLine, hasLaterCell = true, hasLaterCell || len(decoded.Cells) > 0
 			}
 			for index, cell := range decoded.Cells {
 				column, encoding := [2]string{string(cell.Family), string(cell.Qualifier)}, string(spool.AppendRecord(nil, decoded.Key, decoded.Cells[index:index+1]))
@@ -173,7 +177,7 @@ func mayBeOneOccurrence(lines []seriesLine) (bool, error) {
 			}
 		}
 	}
-	return true, nil
+	return !hasLaterLine || hasLaterCell == (len(earlierCells) > 0), nil // Lines without a value are neither.
 }
 
 // columnDistances describes the times of one column of a series, relative to the first times of their lines.

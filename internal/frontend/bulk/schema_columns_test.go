@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,8 +29,9 @@ func TestDirectoryOfArgumentSetsColumnOfSchema(t *testing.T) {
 			name = strings.Replace(file, ".csv", ".jsonl", 1)
 		}
 		directory := writeDataSet(t, map[string]string{name: content})
-		for _, path := range []string{name, filepath.Dir(name)} {
-			sources, _, err := ListSources(filepath.Join(directory, path), &ImportOptions{})
+		require.NoError(t, os.Mkdir(filepath.Join(directory, filepath.Dir(name), "site=inner"), 0o700))
+		for _, path := range []string{name, filepath.Dir(name), filepath.Dir(name) + "/site=inner/.."} {
+			sources, _, err := ListSources(directory+"/"+path, &ImportOptions{})
 			require.NoError(t, err)
 			rows, _, err := parseSourcesFor(info, ImportOptions{}, sources...)
 			require.NoError(t, err, "path=%s content=%q", path, content)
@@ -52,6 +54,7 @@ func TestKeyWithSwappedPartsIsRefused(t *testing.T) {
 			{"{a}#{b}", texts, input, ImportOptions{KeyTemplate: "{b}#{a}", AllowsOtherColumns: true}, "q#p m:x=1"},
 			{"{a}#{b}", texts, input, ImportOptions{KeyTemplate: "{a}#{b}"}, "p#q m:x=1"},
 			{"{a}#{b}", texts, "c,d,b,x\no,p,q,1", ImportOptions{KeyTemplate: "{c}-{d}#{b}"}, "o-p#q m:x=1"},
+			{"{a}#{b}", texts, "b,c,x\nq,r,1", ImportOptions{KeyTemplate: "p#{b}-{c}"}, "p#q-r m:x=1"},
 			{"{a}#{b}", texts, "b,x\nq,1", ImportOptions{KeyTemplate: "p#{b}"}, "p#q m:x=1"},
 			{readingKey, readings, reading, ImportOptions{KeyTemplate: "{time:unix}#{meter:10}"}, refusal},
 			{readingKey, readings, "no,time,x\n42,1710513000,1", ImportOptions{KeyTemplate: "{time:unix}#{no:10}"}, refusal},

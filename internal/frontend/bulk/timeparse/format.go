@@ -1,6 +1,7 @@
 package timeparse
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -18,7 +19,7 @@ var (
 	// literalOffsetPattern matches a UTC offset in the result of formatPattern. A minus sign also
 	// separates numbers, as in %H-%M-00, so it counts only after a zone or a clock without one, or before hours and minutes.
 	literalOffsetPattern = regexp.MustCompile(`[+−] ?\d|(?:(?i:UTC?|GMT)|%[Zzfp]|(?::|%[HM])(?:%[MS]|\d\d)[.,\d]*)[ (\[]*- ?\d|%[HMS][ (\[]*-\d{4}|-\d\d:\d\d`)
-	offsetPattern        = regexp.MustCompile(`([-+−]) ?(\d\d?):?(\d\d)?`)
+	offsetPattern        = regexp.MustCompile(`([-+−]) ?(\d\d??):?(\d\d)?(?:\D|$)`)
 )
 
 // checkLiteralZone refuses literal text of a strptime pattern that names a zone other than UTC and location.
@@ -54,14 +55,17 @@ func findLiteralOffset(p pattern, hasLiteralUTC bool, location *time.Location) (
 	format := formatPattern(p)
 	for _, match := range literalOffsetPattern.FindAllStringIndex(format, -1) {
 		parts := offsetPattern.FindStringSubmatch(format[match[0]:])
+		if parts == nil {
+			continue
+		}
 		sign := strings.Replace(parts[1], "−", "-", 1)
 		offset, _ := time.ParseDuration(fmt.Sprintf("%s%sh0%sm", sign, parts[2], parts[3])) // It has only digits.
-		if offset.Abs() > maxOffset {
+		if offset.Abs() > maxOffset || offset == 0 && sign == "-" && !p.hasDirective('S') { // It is a part of the date or the clock.
 			continue
 		} else if offset == 0 && hasLiteralUTC {
 			return nil, nil
 		} else if offset != 0 && (p.hasDirective('Z') || p.hasDirective('z')) {
-			return nil, fmt.Errorf("expected the literal text of the zone before the offset %s, and neither %%Z nor %%z", parts[0])
+			return nil, errors.New("expected the literal text of the zone before its offset, and neither %Z nor %z")
 		}
 		name := fmt.Sprintf("UTC%s%s:%02s", sign, parts[2], parts[3])
 		for _, month := range []time.Month{time.January, time.July} {
