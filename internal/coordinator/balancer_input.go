@@ -19,6 +19,8 @@ const (
 	regionCapacityDivisor = 64
 	// windowsPerRegion windows of the greatest size make a region split too, which bounds the time of its move.
 	windowsPerRegion = 8
+	// maxCoalescedBytes bounds the retained changes of an emptied region that is coalesced. A snapshot part above it is large.
+	maxCoalescedBytes = 1 << 20
 )
 
 // collectBalanceInput returns the eligible servers that answer, and their regions.
@@ -90,7 +92,20 @@ func (b *balancer) describeRegion(region *planning.Region, open regionSample, ta
 	region.SizeBytes, region.OtherWindowBytes, region.IsUnderReplicated = open.FileBytes, open.OtherWindowBytes, open.UnderReplicatedFileCount > 0
 	region.CanSplit, region.RefusesMerge = !b.lacksSplitKey.Get(open.RegionId), mayRefuseMerge(region.Manifest, now)
 	// A merge takes the later TTL clock, and a replay sets one for each region.
-	region.IsEmptied = !region.RefusesMerge && isEmptied(region.Manifest, open.RegionReport) && !table.GetFreezesExpiry()
+	region.IsEmptied = !region.RefusesMerge && isEmptied(region.Manifest, open.RegionReport) && !table.GetFreezesExpiry() &&
+		!queryCluster(b.tracker, func(c clusterView) bool { return c.hasSnapshotBoundary(table, region.Route) })
+}
+
+// hasSnapshotBoundary reports whether a large part of a snapshot of table starts at either bound of route. Without those
+// boundaries, a range restore would link all parts into one region, whose copies and splits could fill the disks.
+func (c clusterView) hasSnapshotBoundary(table *pb.Table, route *pb.Route) bool {
+	startsLargePart := func(key []byte) bool {
+		return len(key) > 0 && slices.ContainsFunc(c.largePartSnapshots[string(key)], func(snapshotID uint64) bool {
+			sourceID := c.Snapshots[snapshotID].GetTable().GetId()
+			return sourceID == route.TableId || slices.Contains(table.GetFormerIds(), sourceID)
+		})
+	}
+	return startsLargePart(route.StartKey) || startsLargePart(route.EndKey)
 }
 
 // findHomesOfDisplacedRegions returns, by region id, the server to which it is to return. It counts
@@ -124,15 +139,15 @@ func (b *balancer) getSplitLimits(servers []*planning.Candidate) planning.SplitL
 // isEmptied reports whether a region has lost all its rows. A region that never had one
 // was split off for rows to come. Merges would gather retained changes on three disks, so those must be few.
 func isEmptied(manifest *pb.Manifest, report *pb.RegionReport) bool {
-	const maxChangeBytes = 1 << 20
-	if !manifest.HasHeldRows || report.MemtableBytes > 0 || manifest.MayHaveRows() {
-		return false
+	return manifest.HasHeldRows && report.MemtableBytes == 0 && !manifest.MayHaveRows() &&
+		sumReferencedBytes(manifest.ChangeLog.GetFiles()) <= maxCoalescedBytes
+}
+
+func sumReferencedBytes(files []*pb.FileReference) (totalBytes uint64) {
+	for _, reference := range files {
+		totalBytes += reference.ReferencedBytes
 	}
-	var changeBytes uint64
-	for _, file := range manifest.ChangeLog.GetFiles() {
-		changeBytes += file.ReferencedBytes
-	}
-	return changeBytes <= maxChangeBytes
+	return totalBytes
 }
 
 // mayRefuseMerge reports whether a region has a frozen TTL clock that a replay may need, a clock in the future, or

@@ -29,6 +29,8 @@ type index struct {
 	regionsByTable idSets
 	// partsByHolder and partsBySnapshot hold the ids of snapshot parts.
 	partsByHolder, partsBySnapshot idSets
+	// largePartSnapshots holds, by key, the ids of the snapshots in which a large part starts there.
+	largePartSnapshots map[string][]uint64
 	// partBytesBySnapshot has the encoded size of each snapshot's parts.
 	partBytesBySnapshot map[uint64]int
 	// schemaCounts counts the manifests at each version of a table's schema.
@@ -85,7 +87,7 @@ func (s idSets) setHolders(manifest *pb.Manifest, id uint64, isMember bool) {
 func newIndex() *index {
 	return &index{
 		regionsByOwner: idSets{}, regionsByHolder: idSets{}, regionsByLog: idSets{}, regionsByTable: idSets{},
-		partsByHolder: idSets{}, partsBySnapshot: idSets{}, partBytesBySnapshot: map[uint64]int{},
+		partsByHolder: idSets{}, partsBySnapshot: idSets{}, partBytesBySnapshot: map[uint64]int{}, largePartSnapshots: map[string][]uint64{},
 		displacedRegions: idSets{}, restartCounts: map[uint64]int{}, formerOwners: map[uint64]uint64{},
 		schemaCounts: map[schemaID]int{}, liveIncarnations: map[uint64]*liveIncarnation{}, restartTimes: map[uint64]time.Time{},
 	}
@@ -174,6 +176,9 @@ func (x *index) setPart(part metastore.SnapshotPart, isPresent bool) {
 	if part.SnapshotPart != nil {
 		x.partsBySnapshot.setMembership(part.SnapshotId, part.GetID(), isPresent)
 		x.partsByHolder.setHolders(part.Manifest, part.GetID(), isPresent)
+		if sumReferencedBytes(part.Manifest.Files) > maxCoalescedBytes {
+			x.setLargePart(string(part.StartKey), part.SnapshotId, isPresent)
+		}
 		switch {
 		case isPresent:
 			x.partBytesBySnapshot[part.SnapshotId] += proto.Size(part.SnapshotPart)
@@ -182,6 +187,18 @@ func (x *index) setPart(part metastore.SnapshotPart, isPresent bool) {
 		default:
 			delete(x.partBytesBySnapshot, part.SnapshotId)
 		}
+	}
+}
+
+func (x *index) setLargePart(startKey string, snapshotID uint64, isPresent bool) {
+	snapshotIDs := x.largePartSnapshots[startKey]
+	if isPresent {
+		snapshotIDs = append(snapshotIDs, snapshotID)
+	} else if position := slices.Index(snapshotIDs, snapshotID); position >= 0 {
+		snapshotIDs = slices.Delete(snapshotIDs, position, position+1)
+	}
+	if x.largePartSnapshots[startKey] = snapshotIDs; len(snapshotIDs) == 0 {
+		delete(x.largePartSnapshots, startKey)
 	}
 }
 
