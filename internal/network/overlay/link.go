@@ -128,7 +128,7 @@ func (n *Network) monitorLinks(ctx context.Context) {
 				link.hasAnswered.Store(false)
 			}
 			isStalled := link.addTick(minTickCount)
-			if isIdle && link.isCheckDue(isStalled) {
+			if isIdle && link.isCheckDue(isStalled) && !n.isOverloaded() {
 				link.isChecking.Store(true)
 				n.goroutines.Go(func() { n.checkLink(ctx, link, isStalled) })
 			}

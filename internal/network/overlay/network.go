@@ -51,6 +51,8 @@ type Network struct {
 	searchCount     atomic.Int64
 	lastFoundRelays atomic.Pointer[[]string]
 	nextSearchTime  atomic.Pointer[time.Time]
+	// overloadEndTime, which may be nil, is set by detectOverload.
+	overloadEndTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	links map[string]*link // by address

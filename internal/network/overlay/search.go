@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -133,7 +134,7 @@ func (n *Network) searchInTurn(ctx context.Context, link *link) (relays []string
 
 func (n *Network) isSearchPaused() bool {
 	nextSearchTime := n.nextSearchTime.Load()
-	return nextSearchTime != nil && time.Now().Before(*nextSearchTime)
+	return n.isOverloaded() || nextSearchTime != nil && time.Now().Before(*nextSearchTime)
 }
 
 // searchPaths returns the relays of a shortest path to address. It is a
@@ -154,9 +155,12 @@ func (n *Network) searchPaths(ctx context.Context, address string) (relays []str
 				candidates = append(candidates, slices.Concat(prefix, []string{relay}))
 			}
 		}
-		relays, pathsByRelay := n.probeCandidates(ctx, candidates, address)
+		relays, pathsByRelay, lateCount := n.probeCandidates(ctx, candidates, address)
 		if relays != nil {
 			return relays, true
+		}
+		if n.detectOverload(len(candidates), lateCount) {
+			return nil, false
 		}
 		link.hasReachedRelay = link.hasReachedRelay || len(pathsByRelay) > 0
 		frontier = slices.Collect(maps.Values(pathsByRelay))
@@ -201,7 +205,7 @@ func (n *Network) probeEveryServer(ctx context.Context, link *link) (relays []st
 		return nil, false
 	}
 	defer n.isProbingEveryServer.Store(false)
-	if n.isPassPaused(link) {
+	if n.isPassPaused(link) || n.isOverloaded() {
 		return nil, false
 	}
 	nextBatchTime := time.Now()
@@ -215,7 +219,7 @@ func (n *Network) probeEveryServer(ctx context.Context, link *link) (relays []st
 			return nil, false
 		}
 		nextBatchTime = time.Now().Add(probeTimeout)
-		if relays, _ := n.probeCandidates(ctx, batch, link.address); relays != nil {
+		if relays, _, _ := n.probeCandidates(ctx, batch, link.address); relays != nil {
 			return relays, true
 		}
 	}
@@ -225,7 +229,8 @@ func (n *Network) probeEveryServer(ctx context.Context, link *link) (relays []st
 
 // probeCandidates probes all candidates at once, and returns the first through
 // which address answers. Without one, it returns a path to each last relay that answered.
-func (n *Network) probeCandidates(ctx context.Context, candidates [][]string, address string) (relays []string, pathsByRelay map[string][]string) {
+// lateCount counts the first relays that accepted a connection, and did not answer in probeTimeout.
+func (n *Network) probeCandidates(ctx context.Context, candidates [][]string, address string) (relays []string, pathsByRelay map[string][]string, lateCount int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	coordinators := n.config.ListCoordinators()
@@ -246,9 +251,11 @@ func (n *Network) probeCandidates(ctx context.Context, candidates [][]string, ad
 				cancel()
 			case reachedCount == len(candidate) && pathsByRelay[last] == nil:
 				pathsByRelay[last] = candidate
+			case reachedCount == 0 && relays == nil && errors.Is(err, errLateAnswer):
+				lateCount++
 			}
 		})
 	}
 	probes.Wait()
-	return relays, pathsByRelay
+	return relays, pathsByRelay, lateCount
 }
