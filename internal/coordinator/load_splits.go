@@ -9,14 +9,16 @@ import (
 
 const (
 	// A load that moves through the key space passes to the first or last part of a split, and each further split only
-	// adds regions. It counts as moving if, from minSplitHold on, that part always has minGrowthFactor times its first rate.
-	minGrowthFactor = 1.5
-	// While its neighbor has under minSiblingShare of its rate, that part is not split for
-	// minSplitHold, times splitHoldFactor for each earlier split of the same moving load.
+	// adds regions. So while its neighbor has under minSiblingShare of its rate, that part is not split during its hold.
 	// From minSplitHold on, the part has grown, and the rest of the load may still be leaving its neighbor.
 	minSiblingShare, minLateSiblingShare = 0.1, 0.5
 	minSplitHold, maxSplitHold           = 10 * time.Second, time.Hour
-	splitHoldFactor                      = 4
+	// The parts of such a part have its hold times splitHoldFactor, or times steadyHoldFactor if its load has stayed or
+	// ended. Both exceed 1, which bounds the splits for a moving load even if it is misclassified.
+	splitHoldFactor, steadyHoldFactor = 4, 2
+	// A load has stayed or ended if, at any time from minSplitHold on, the part has at most
+	// minGrowthFactor times its first rate, and its neighbor has minLateSiblingShare of its rate.
+	minGrowthFactor = 1.5
 )
 
 // outerPart is the first or last part of a split by load. After the split, only the passes use it.
@@ -24,20 +26,22 @@ type outerPart struct {
 	siblingID uint64
 	splitTime time.Time
 	hold      time.Duration
+	// holdFactor multiplies hold for the parts of this part.
+	holdFactor time.Duration
 	// firstRate is zero until a report has measured the part.
 	firstRate float64
 }
 
 // recordOuterPart takes the ids of the region that was split, of its part, and of that one's neighbor.
 func (b *balancer) recordOuterPart(wholeID, partID, siblingID uint64) {
-	part := &outerPart{siblingID: siblingID, splitTime: time.Now(), hold: minSplitHold}
+	part := &outerPart{siblingID: siblingID, splitTime: time.Now(), hold: minSplitHold, holdFactor: splitHoldFactor}
 	if whole := b.outerParts.Get(wholeID); whole != nil {
-		part.hold = min(splitHoldFactor*whole.hold, maxSplitHold)
+		part.hold = min(whole.holdFactor*whole.hold, maxSplitHold)
 	}
 	b.outerParts.Set(partID, part, 2*maxSplitHold)
 }
 
-// markMovingLoads sets HasMovingLoad during the hold of a part, and forgets the parts whose load has
+// markMovingLoads sets HasMovingLoad during the hold of a part, and lowers the holdFactor of the parts whose load has
 // stayed or ended. requestRates is keyed by region id.
 func (b *balancer) markMovingLoads(regions []*planning.Region, requestRates map[uint64]float64) {
 	for _, region := range regions {
@@ -51,10 +55,10 @@ func (b *balancer) markMovingLoads(regions []*planning.Region, requestRates map[
 		if age >= minSplitHold {
 			minShare = minLateSiblingShare
 		}
-		if age >= minSplitHold && region.RequestRate <= minGrowthFactor*part.firstRate {
-			b.outerParts.Set(region.Route.RegionId, nil, 0)
-		} else if age < part.hold && hasSibling && siblingRate < minShare*region.RequestRate {
-			region.HasMovingLoad = true
+		if hasSibling && siblingRate < minShare*region.RequestRate {
+			region.HasMovingLoad = region.HasMovingLoad || age < part.hold
+		} else if age >= minSplitHold && region.RequestRate <= minGrowthFactor*part.firstRate {
+			part.holdFactor = steadyHoldFactor
 		}
 	}
 }
