@@ -17,7 +17,7 @@ const (
 	epochKey = "cluster/epoch"
 	// endedEpochPrefix has a key for each earlier epoch, whose revision is the first of the next one.
 	endedEpochPrefix = "ended-epoch/"
-	// forcedStartKey has the revision of the last start for which an operator declared coordinators gone.
+	// forcedStartKey has the revision of the last start for which an operator accepted a loss.
 	forcedStartKey = "cluster/forced-start"
 )
 

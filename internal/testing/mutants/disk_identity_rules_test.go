@@ -94,6 +94,16 @@ var diskIdentityMutants = []mutant{
 		"cluster/metastore/etcd", "GuardAcceptsTheLoss",
 	},
 	{
+		"a plain declaration accepts no loss of metadata",
+		"cluster/metastore/etcd/forced_seed.go", "err = store.SkipRegionIDs(ctx, uint64(revision))", "err = errors.Join(store.SkipRegionIDs(ctx, uint64(revision)), store.RecordForcedStart(ctx))",
+		"cluster/metastore/etcd", "GuardAcceptsNoLoss",
+	},
+	{
+		"the clock orders forced starts",
+		"cluster/metastore/etcd/forced_seed.go", "clockRevision > revision+minClockLead", "clockRevision > revision+minRevisionGap+minClockLead",
+		"cluster/metastore/etcd", "ForcedRevisionFollows",
+	},
+	{
 		"a start checks the stored position and its epoch",
 		"server/metastore_position.go", "s.metastore.GetKV(), stored.Position", "s.metastore.GetKV(), metastore.Position{}",
 		"server", "LacksTheirHistory",

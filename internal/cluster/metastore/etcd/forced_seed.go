@@ -49,9 +49,14 @@ func computeForcedTerm(term uint64, now time.Time) uint64 {
 }
 
 // computeForcedRevision returns a revision, and a region id, that no lost write can have used.
-// The clock separates it from the result of an earlier forced start whose disks are lost too.
+// Only the clock separates it from the result of an earlier forced start whose disks are lost too,
+// so the gaps do not add up, unless revision shows that the clock is behind.
 func computeForcedRevision(revision int64, now time.Time) int64 {
-	return max(revision, now.UnixMilli()*revisionsPerMillisecond) + minRevisionGap
+	const minClockLead = 1000 * revisionsPerMillisecond
+	if clockRevision := now.UnixMilli()*revisionsPerMillisecond + minRevisionGap; clockRevision > revision+minClockLead {
+		return clockRevision
+	}
+	return revision + minRevisionGap
 }
 
 // applyForcedStart applies the rest of source's log to database, and then skips the revisions
@@ -81,9 +86,9 @@ func (d disk) applyForcedStart(database backend.Backend, source verifiedLog, kin
 	setCompactedRevision(database, revision)
 	closed = newClosedKV(d.zapLogger, database)
 	store := metastore.NewStore(closed)
-	err = errors.Join(store.SkipRegionIDs(ctx, uint64(revision)), store.RecordForcedStart(ctx))
+	err = store.SkipRegionIDs(ctx, uint64(revision))
 	if err == nil && kind == seedLossy {
-		err = store.RecordRollback(ctx)
+		err = errors.Join(store.RecordRollback(ctx), store.RecordForcedStart(ctx))
 	}
 	return errors.Join(err, closed.store.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +105,33 @@ func TestForcedStartOfACopyLacksTheLaterPositionsOfItsEpoch(t *testing.T) {
 	require.True(t, isInHistory)
 	_, isInHistory = checkPosition(metastore.Position{EpochID: kept.EpochID, Revision: kept.Revision + 100})
 	require.False(t, isInHistory)
+}
+
+func TestGuardAcceptsNoLossOfAPlainDeclaration(t *testing.T) {
+	c := startCluster(t, 3)
+	c.writeKeys(0, 1)
+	kept, err := c.verifyPosition(metastore.Position{})
+	require.NoError(t, err)
+	c.stopNodes(0, 1, 2)
+	c.startNodes(0, 1)
+	declaration := c.waitForProposal(0).Declaration
+	require.False(t, declaration.AcceptDataLoss)
+	require.NoError(t, c.declareGone(0, declaration))
+	c.waitUntilReady(0, 1)
+	_, err = c.verifyPosition(kept)
+	require.NoError(t, err)
+	_, err = c.verifyPosition(metastore.Position{EpochID: kept.EpochID, Revision: kept.Revision + 100})
+	require.ErrorIs(t, err, metastore.ErrRolledBack)
+}
+
+func TestForcedRevisionFollowsThoseOfLostForcedStarts(t *testing.T) {
+	const commitCount = 10_000
+	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+	for _, interval := range []time.Duration{5 * time.Second, time.Hour, 30 * 24 * time.Hour} {
+		kept := computeForcedRevision(commitCount, start) + commitCount
+		lost := computeForcedRevision(kept, start.Add(interval)) + commitCount
+		lost = computeForcedRevision(lost, start.Add(2*interval)) + commitCount
+		require.Greater(t, computeForcedRevision(kept, start.Add(3*interval)), lost, interval)
+		require.Equal(t, kept+minRevisionGap, computeForcedRevision(kept, start.Add(-interval)), "the clock is behind")
+	}
 }
