@@ -220,12 +220,15 @@ func (m *recordMapper) mapKeyParts(names []string) {
 	hasSchemaLiterals := slices.EqualFunc(m.template, m.schemaTemplate, func(a, b keyPart) bool { return a.Literal == b.Literal })
 	for partIndex, part := range m.template {
 		if len(part.Columns) == 1 {
-			if index, _ := m.findSchemaColumn(names[fieldIndexes[0]]); index >= 0 && m.schema.Columns[index].KeyIndex >= 0 {
-				keyIndex := m.schema.Columns[index].KeyIndex
+			name := names[fieldIndexes[0]]
+			if keyIndex := max(m.findKeyIndex(name), m.findKeyIndex(part.Columns[0])); keyIndex >= 0 {
 				if keyIndex < previousKeyIndex || (hasSchemaLiterals && keyIndex != partIndex) {
-					m.misplacedName = names[fieldIndexes[0]]
+					m.misplacedName = name
 				}
-				m.schemaParts[partIndex], previousKeyIndex = &m.schema.KeyParts[keyIndex], keyIndex
+				previousKeyIndex = keyIndex
+			}
+			if keyIndex := m.findKeyIndex(name); keyIndex >= 0 {
+				m.schemaParts[partIndex] = &m.schema.KeyParts[keyIndex]
 			} else if hasSchemaForm {
 				m.schemaParts[partIndex] = &m.schema.KeyParts[partIndex]
 			}
@@ -238,6 +241,14 @@ func (m *recordMapper) mapKeyParts(names []string) {
 	for _, part := range m.schema.KeyParts {
 		m.coverage.addInput(part.Column)
 	}
+}
+
+// findKeyIndex returns the index of the part of the schema's key that has name, or a negative number.
+func (m *recordMapper) findKeyIndex(name string) int {
+	if index, _ := m.findSchemaColumn(name); index >= 0 { // mapField reports the error.
+		return m.schema.Columns[index].KeyIndex
+	}
+	return -1
 }
 
 // mapField decides where the field at index is stored, and returns an identifier of that target. A field
