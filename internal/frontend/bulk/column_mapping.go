@@ -222,7 +222,7 @@ func (m *recordMapper) mapKeyParts(names []string) {
 		if len(part.Columns) == 1 {
 			name := names[fieldIndexes[0]]
 			if keyIndex := max(m.findKeyIndex(name), m.findKeyIndex(part.Columns[0])); keyIndex >= 0 {
-				if keyIndex < previousKeyIndex || (hasSchemaLiterals && keyIndex != partIndex) {
+				if keyIndex < previousKeyIndex || ((hasSchemaLiterals || partIndex == 0 && part.Literal == "") && keyIndex != partIndex) {
 					m.misplacedName = name
 				}
 				previousKeyIndex = keyIndex

@@ -57,6 +57,7 @@ func TestKeyWithSwappedPartsIsRefused(t *testing.T) {
 			{"{a}#{b}", texts, "b,c,x\nq,r,1", ImportOptions{KeyTemplate: "p#{b}-{c}"}, "p#q-r m:x=1"},
 			{"{a}#{b}", texts, "b,x\nq,1", ImportOptions{KeyTemplate: "p#{b}"}, "p#q m:x=1"},
 			{readingKey, readings, reading, ImportOptions{KeyTemplate: "{time:unix}#{meter:10}"}, refusal},
+			{"{a}#{b}", texts, "b,x\nq,1", ImportOptions{KeyTemplate: "{b}#p"}, refusal},
 			{"{a_1}#{b_1}", "a_1 text, b_1 text, x bigint", "A 1,B 1,x\np,q,1", ImportOptions{KeyTemplate: "{b_1}#{a_1}"}, refusal},
 			{"{a_1}#{b_1}", "a_1 text, b_1 text, x bigint", "A 1,B 1,x\np,q,1", ImportOptions{KeyTemplate: "{a_1}#{b_1}"}, "p#q m:x=1"},
 			{readingKey, readings, "no,time,x\n42,1710513000,1", ImportOptions{KeyTemplate: "{time:unix}#{no:10}"}, refusal},
