@@ -1,6 +1,6 @@
 # K13: overload or a cold start may fence healthy servers
 
-Status: fixed for a storm of handshakes among 256 servers on one machine. The fix has not run on the 60 machines that refuted the first one, and their storm [may have a further cause](#what-is-not-shown). A saturated server is still fenced, as any slow one is.
+Status: open. Two fixes ended the storms of probes and searches, but 960 servers with a sixth of a core each still [stay saturated after an overload](#what-remains).
 
 **Found by** a model review of the journal.
 
@@ -68,6 +68,19 @@ In a fourth run of the fix, other work left the servers two to four cores, less 
 - **Cost:** Among over 200 servers, a link that fails or heals during an overload is noticed up to 20 s later. Behind proxies, a node that has lost most of its links looks overloaded: a search without a result pauses its repairs for 20 s, and it finds no path of several relays.
 - **Test:** `TestNodeOfAnOverloadedClusterRarelyDials`, which shows the dials and not the fences, `TestCutLinkIsRelayedAfterAnOverload`, `TestLatePeersAmongAnsweringRelaysAreNoOverload` and `TestSmallClusterLimitsNoChecks`.
 
-## What is not shown
+## What remains
 
-The storm on 60 machines had a larger share of calls. One server there had 86 connections for calls in a dial or a handshake, beside 14 probes, 53 tunnels that it relayed, and 103 links that waited for a search. The 11 probes of its search all waited in a handshake, so the rule should apply there. But calls still redial without a pause, and a network that loses packets under load also ends established connections. Whether that alone sustains a storm needs those machines.
+The storm on 60 machines had a larger share of calls. One server there had 86 connections for calls in a dial or a handshake, beside 14 probes, 53 tunnels that it relayed, and 103 links that waited for a search. The 11 probes of its search all waited in a handshake, so the rule should apply there. But calls still redial without a pause, and a network that loses packets under load also ends established connections. Whether that alone sustains a storm needed those machines.
+
+They ran the same workload again at b802cd41, on another set of machines, once with and once without a fault:
+
+| Fault | Result |
+| --- | --- |
+| None | The preload ended in 34 s, and 16,500 operations a second ran for 30 s without a failed request. The median get took 9.7 ms, and the p99 61. There were 18 false failovers, and 50 regions were unavailable while the table was dropped. |
+| 100 busy loops on every server machine for 20 s | The read p99 fell to 0.4 s after the loops, and then rose to 4 to 9 s. A machine was saturated again, and dialed 1,100 times a second. That lasted until the run ended, 110 s after the loops. 1,270 requests had failed, none was wrong, and `status` was not answered. |
+
+So the preload no longer started a storm, but an overload did. That run was not profiled, and its load was not stopped. The redials of calls are the suspected cause.
+
+**Left to try.** A growing pause before a call redials a peer whose handshake timed out.
+
+**Test.** `TestCallerDialsAPeerThatAnswersNoHandshakeLessAndLess` is expected to fail. It shows the redials, and not the storm.
