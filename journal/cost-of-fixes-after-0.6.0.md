@@ -1,6 +1,6 @@
 # The cost of the fixes after 0.6.0
 
-**Result.** On the main job, the servers' CPU time and memory, the calm reads and the failover are within the spread of 0.6.0. The calm p99 of appends was about 0.6 ms higher in two of three pairs, and the median count of slow reads a third higher. Three runs cannot separate either from noise.
+**Result.** [Confirmed reads](bug-K25-suspend.md) are the one large cost: at the main job's load they [double the servers' CPU time and the read p99](#the-release), and nearly triple the median. Without them, the servers' CPU time and memory, the calm reads and the failover are within the spread of 0.6.0. The calm p99 of appends was about 0.6 ms higher in two of three pairs, and the median count of slow reads a third higher. Three runs cannot separate either from noise.
 
 ## Method
 
@@ -45,3 +45,32 @@ The first method again, from 1b17fab5 to 9ff5de72. That covers the fixes for slo
 | Slow reads of 10 million | 2,724,626, 18,396, 24,920 | 17,357, 21,274, 14,224 |
 
 No request failed, and no reply was wrong. In the two undisturbed pairs, the calm p99 was 0.6 ms higher for reads and about 2 ms for appends; two pairs cannot separate that from noise. [Confirmed reads](bug-K25-suspend.md) were off.
+
+## The release
+
+Nodes of 0.6.0 against those of 14d4ae59, which has confirmed reads. Both had the generator of 14d4ae59, through `--upgrade-from`. Three alternating runs each on a machine with 32 cores. The host withheld whole cores from four of the twelve runs of 60 s, so their latencies measure the host. The later commits bound held replies, and change the balancer, the forced start, the overlay above 200 servers and `import`; they were not measured.
+
+| `kobalt-tenth` | 0.6.0 | 14d4ae59 |
+| --- | --- | --- |
+| Cores that the host withheld | 0, 4.5, 0 | 0, 0, 4.8 |
+| Servers' cores | 3.78, 4.60, 3.36 | 7.00, 6.81, 7.17 |
+| Peak resident MiB | 457, 451, 432 | 464, 460, 474 |
+| Median get, ms | 0.21, 0.36, 0.17 | 0.61, 0.58, 1.25 |
+| Calm read p99, ms | 1.07, 4.83, 0.79 | 1.85, 1.74, 4.64 |
+| Calm append p99, ms | 5.3, 15.6, 4.3 | 4.4, 4.1, 8.5 |
+| Longest read at the crash, ms | 20, 33, 12 | 13, 16, 27 |
+| Slow reads of 1.5 million | 67, 639, 8 | 12, 24, 576 |
+| Longest read with a silent machine, in separate runs of 9 s, ms | 73, 62, 99 | 71, 68, 75 |
+
+| `national-slice --tls` | 0.6.0 | 14d4ae59 |
+| --- | --- | --- |
+| Cores that the host withheld | 0.5, 0.3, 7.9 | 8.0, 0, 4.0 |
+| Servers' cores | 11.87, 11.73, 7.41 | 7.67, 12.43, 10.43 |
+| Peak resident MiB | 5,202, 5,504, 5,575 | 5,989, 5,661, 5,414 |
+| Median get, ms | 0.68, 0.66, 155 | 173, 1.50, 21.9 |
+| Calm read p99, ms | 6.05, 5.44, 1,163 | 2,097, 6.50, 111 |
+| Calm append p99, ms | 19.8, 17.7, 889 | 852, 11.0, 126 |
+| Longest read at the crash, ms | 51, 52, 4,188 | 2,513, 54, 338 |
+| Slow reads of 10 million | 57,355, 38,066, 9,762,414 | 9,991,411, 28,355, 8,625,742 |
+
+No request failed, no reply was wrong, and there was no false failover at a crash. The national slice has only one undisturbed run of the new nodes, so it shows no range. With eight cores withheld, both releases were overloaded alike.
