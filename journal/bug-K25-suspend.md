@@ -18,7 +18,7 @@ No answer that rests on the lease leaves the server until a quorum of the lease 
 - One round is in flight, to the two other replicas of one segment. They answer without a goroutine, and neither side takes the mutex of the heartbeats.
 - A replica is late after 2 ms plus four mean round trips. The server then asks the other segment. While every segment has a late or failed replica, it asks the coordinators without a delay.
 - The grant of a heartbeat that followed the read counts too. So wherever the lease is renewed, even by datagrams alone, reads go on.
-- Held replies are charged to the memory budget. A connection pauses at 64 KiB of them plus its credit, which is what it writes in 50 ms, at most 1 MiB, and 8 MiB for the whole server ([B3140](bug-B3140-slow-clients-take-reply-credit.md)).
+- Held replies are charged to the memory budget. A connection pauses at 64 KiB of them plus its credit, which is what it writes in 50 ms, at most 1 MiB, and 8 MiB for the whole server ([B3140](bug-B3140-slow-clients-take-reply-credit.md)). Their total is limited too ([H3141](bug-H3141-held-replies-exceed-memory.md)).
 
 The message is an ordinary heartbeat without a lease, so nodes of 0.6.0 answer it, and clients see no change. `--confirm-reads=false` restores the old behavior, except that deletion protection then waits for a valid lease.
 

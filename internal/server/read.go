@@ -66,8 +66,13 @@ func (r *reader) callMethod(method readMethod, reply, payload []byte) (extended 
 }
 
 // serveRead answers from memory, straight into the connection's buffer. A read
-// that would block, or needs much memory, starts again from the queue.
+// that would block, or needs much memory, starts again from the queue. While
+// held replies are at their limit, reads start there, because they then reserve memory.
 func (s *Server) serveRead(call *rpc.Call, method readMethod) {
+	if !call.CanHoldReply() {
+		s.enqueueRead(call, method)
+		return
+	}
 	r := readerPool.Get().(*reader)
 	r.server, r.from, r.memory = s, s.newCaller(call), s.config.Budget.Work.NewInlineAllowance()
 	r.trackOwner()
@@ -79,12 +84,16 @@ func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 	case err == nil:
 		call.Reply(reply)
 	case errors.Is(err, region.ErrWouldBlock) || errors.Is(err, admission.ErrExhausted):
-		s.enqueueCall(call, func(from caller, payload []byte, responder rpc.Responder) {
-			s.serveQueuedRead(from, payload, responder, method)
-		})
+		s.enqueueRead(call, method)
 	default:
 		call.ReplyError(err)
 	}
+}
+
+func (s *Server) enqueueRead(call *rpc.Call, method readMethod) {
+	s.enqueueCall(call, func(from caller, payload []byte, responder rpc.Responder) {
+		s.serveQueuedRead(from, payload, responder, method)
+	})
 }
 
 // pinView returns a view of target's region that was current while this server

@@ -15,6 +15,9 @@ const (
 	maxConnectionCreditBytes, maxServerCreditBytes = 1 << 20, 8 << 20
 	// A connection's credit is also at most what it writes in creditInterval, so slow ones cannot use up the server's.
 	creditInterval = 50 * time.Millisecond
+	// The held replies of all connections are limited to the larger of minHeldLimitBytes and the process's
+	// memory divided by heldLimitDivisor. The limit exceeds the credit, which a calm server may use up.
+	minHeldLimitBytes, heldLimitDivisor = 2 * maxServerCreditBytes, 8
 )
 
 // ReplyGate decides whether held replies may be sent.
@@ -39,6 +42,13 @@ var heldRepliesPool sync.Pool
 // HoldReply makes the call's Reply or ReplyError wait for gate, which is asked after the handler has returned.
 // It does not apply to a detached call.
 func (c *Call) HoldReply(gate ReplyGate) { c.gate = gate }
+
+// CanHoldReply reports whether the server's held replies are below their limit. If not, the handler
+// must not produce a large reply for HoldReply.
+func (c *Call) CanHoldReply() bool {
+	server := c.conn.server
+	return server.heldBytes.Load() < max(minHeldLimitBytes, server.budget.MemoryBytes/heldLimitDivisor)
+}
 
 func (c *serverConn) holdFrame(gate ReplyGate, h header, payload []byte) {
 	if c.held != nil && c.held.gate != gate {
@@ -66,6 +76,7 @@ func (c *serverConn) submitHeldReplies() {
 		c.held = nil
 		byteCount := held.getChargedBytes()
 		c.server.budget.ChargeConnection(byteCount)
+		c.server.heldBytes.Add(byteCount)
 		held.usesCredit = c.writer.unreservedBytes.Load()+byteCount > pauseBacklogBytes/2 && c.tryAcquireCredit(byteCount)
 		if !held.usesCredit {
 			c.writer.unreservedBytes.Add(byteCount)
@@ -114,6 +125,7 @@ func (c *serverConn) releaseCredit(byteCount int64) {
 func (h *heldReplies) releaseReplies(err error) {
 	conn := h.conn
 	h.enqueueReplies(err)
+	conn.server.heldBytes.Add(-h.getChargedBytes())
 	if !conn.hasEnded.Load() {
 		conn.server.flusher.flushReplies(conn)
 	}

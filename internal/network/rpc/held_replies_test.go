@@ -47,6 +47,7 @@ func TestHeldRepliesWaitForTheirGateAndPauseTheConnection(t *testing.T) {
 			}
 			require.EqualValues(t, callCount, answeredCount.Load())
 			require.Zero(t, server.creditBytes.Load())
+			require.Zero(t, server.heldBytes.Load())
 			requireEcho(t, client)
 		})
 	}
@@ -113,5 +114,6 @@ func TestCreditIsBoundedAndGoesToFastConnections(t *testing.T) {
 		}
 		time.Sleep(2 * stallTimeout)
 		require.Zero(t, server.creditBytes.Load())
+		require.Zero(t, server.heldBytes.Load())
 	})
 }

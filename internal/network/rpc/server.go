@@ -35,6 +35,7 @@ type Server struct {
 	connectionCount atomic.Int64
 	acceptedCount   atomic.Uint64
 	creditBytes     atomic.Int64 // the sum of serverConn.creditBytes
+	heldBytes       atomic.Int64 // the charge of the heldReplies that wait for a gate
 	isStarting      atomic.Bool
 	versionSource   VersionSource
 	flusher         replyFlusher
