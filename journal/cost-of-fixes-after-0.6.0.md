@@ -48,7 +48,7 @@ No request failed, and no reply was wrong. In the two undisturbed pairs, the cal
 
 ## The release
 
-Nodes of 0.6.0 against those of 14d4ae59, which has confirmed reads. Both had the generator of 14d4ae59, through `--upgrade-from`. Three alternating runs each on a machine with 32 cores. The host withheld whole cores from four of the twelve runs of 60 s, so their latencies measure the host. The later commits bound held replies, and change the balancer, the forced start, the overlay above 200 servers and `import`; they were not measured.
+Nodes of 0.6.0 against those of 14d4ae59, which has confirmed reads. Both had the generator of 14d4ae59, through `--upgrade-from`. Three alternating runs each on a machine with 32 cores. The host withheld whole cores from five of the twelve runs of 60 s, so their latencies measure the host. The later commits bound held replies, and change the balancer, the forced start, the overlay above 200 servers and `import`; they were not measured.
 
 | `kobalt-tenth` | 0.6.0 | 14d4ae59 |
 | --- | --- | --- |
