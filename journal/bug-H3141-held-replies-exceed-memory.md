@@ -28,6 +28,6 @@ Status: fixed
 | 7,000, pauses, 128 MiB | 477 | 6,615 | 172 and 191 | 16,512 and 16,277 |
 | The same, rows of 100 bytes | | | 91 | 0 |
 
-**Remaining excess.** With 7,000 clients of large rows, a server of 128 MiB still exceeds its limit of 160. Its connections alone are charged 82 MiB, and it took 108 with `--confirm-reads=false`. Refusing at once gave 167, so the queue is not the main cause. The rest was not traced.
+**Remaining excess,** which is [H3200](bug-H3200-stalled-confirmations-exceed-memory.md). With 7,000 clients of large rows, a server of 128 MiB still exceeds its limit of 160. Its connections alone are charged 82 MiB, and it took 108 with `--confirm-reads=false`. Refusing at once gave 167, so the queue is not the main cause. The rest was not traced.
 
 **Test.** `TestHeldRepliesOfAllConnectionsAreBounded`.

@@ -12,7 +12,7 @@ The report suspected a suspend, which is safe. Linux adds a suspend to the wall 
 
 ## Fix
 
-No answer that rests on the lease leaves the server until a quorum of the lease has answered a message that followed the request. That covers every read and its errors, a refusal for a missing right, a table's description from the leased catalog, and the search for rows of deletion protection. That search had checked no lease at all, so even a server that was only cut off answered it.
+No answer that rests on the lease leaves the server until a quorum of the lease has answered a message that followed the request. That covers every read and its errors, a refusal for a missing right, a table's description from the leased catalog, and the search for rows of deletion protection. A write's refusal before the log is [the exception](bug-B3210-frozen-owner-refuses-new-family.md). The search had checked no lease at all, so even a server that was only cut off answered it.
 
 - A read runs in the event loop as before. Its connection holds the encoded reply, and one confirmation releases all that wait. A queued read is confirmed while it works.
 - One round is in flight, to the two other replicas of one segment. They answer without a goroutine, and neither side takes the mutex of the heartbeats.

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // runWithAndWithoutConfirmation is for a test of the lease itself, whose defects a confirmation would hide.
@@ -98,5 +99,22 @@ func TestFormerOwnerFindsNoRowForDeletionProtection(t *testing.T) {
 		require.NotEqual(t, owner, f.findOwner("a"))
 		_, err = noderpc.FindRow.Call(t.Context(), connection, request)
 		require.Error(t, err)
+	})
+}
+
+func TestRefusalOfAnUnknownFamilyNeedsAConfirmedLease(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("a", "1"))
+		owner, target := f.findOwner("a"), f.newTarget("a")
+		connection := f.connectToServer(owner)
+		writeUnknownFamily := func() rpc.Code {
+			return rpc.GetCode(f.callMethod(connection, rpc.MethodMutate, encodePut(target, "added", nil)))
+		}
+		refusal := writeUnknownFamily()
+		require.NotEqual(t, rpc.CodeUnavailable, refusal)
+		f.cutFromNodes(owner)
+		code := writeUnknownFamily()
+		openbug.RequireCorrect(t, code != refusal, "the owner answered %v from its lease alone", code)
 	})
 }
