@@ -9,5 +9,5 @@ Status: fixed.
 | Input | Cause | Fix |
 | --- | --- | --- |
 | `--key 'north#{meter}-{channel}#{time:unix}'` | The fix of W3131 compared positions whenever the counts of parts were equal. | It does so only if the literal texts are equal too. |
-| `--time-format '%Y-%m-%d-00:00:00'` | That of W3065 took `-00:00` for an offset. | Minus zero is one only in a format with seconds. |
+| `--time-format '%Y-%m-%d-00:00:00'` | That of W3065 took `-00:00` for an offset. | Minus zero after a date alone is midnight. |
 | Concatenated files that begin with a byte-order mark and `sep=;` | That of W3028 refused every such line below a header. | That line passes. |

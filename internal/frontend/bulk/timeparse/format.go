@@ -56,11 +56,13 @@ func findLiteralOffset(p pattern, hasLiteralUTC bool, location *time.Location) (
 	for _, match := range literalOffsetPattern.FindAllStringIndex(format, -1) {
 		parts := offsetPattern.FindStringSubmatch(format[match[0]:])
 		if parts == nil {
-			continue
+			return nil, errors.New("expected an offset of hours and minutes after its sign")
 		}
 		sign := strings.Replace(parts[1], "−", "-", 1)
 		offset, _ := time.ParseDuration(fmt.Sprintf("%s%sh0%sm", sign, parts[2], parts[3])) // It has only digits.
-		if offset.Abs() > maxOffset || offset == 0 && sign == "-" && !p.hasDirective('S') { // It is a part of the date or the clock.
+		// Minus zero is midnight after a date, or the seconds after a clock.
+		isClockText := offset == 0 && sign == "-" && (!p.hasDirective('H') && !p.hasDirective('I') || parts[3] == "" && !p.hasDirective('S'))
+		if offset.Abs() > maxOffset || isClockText {
 			continue
 		} else if offset == 0 && hasLiteralUTC {
 			return nil, nil

@@ -23,6 +23,8 @@ func TestLiteralOffsetIsAppliedOrRefused(t *testing.T) {
 		{"%F %R GMT+1000", "UTC+10", "2024-07-05 14:30 GMT+1000", "04:30", ""},
 		{"%F-00:00:00", "Europe/Berlin", "2024-07-05-00:00:00", "22:00", ""},
 		{"%Y%m%d-%H%M-00", "Europe/Berlin", "20240705-1430-00", "12:30", ""},
+		{"%F %R:00 -0000", "Europe/Berlin", "", "", "expected --time-zone UTC-00:00 "},
+		{"%F %R GMT+053000", "Asia/Kolkata", "", "", "expected an offset of hours and minutes"},
 		{"%FT%T-00:00", "Europe/Berlin", "", "", "expected --time-zone UTC-00:00 "},
 		{"%F %R UTC+3", "Europe/Istanbul", "2015-01-05 14:30 UTC+3", "11:30", ""},
 		{"%Y%m%dT%H%M%S-05", "UTC", "", "", "expected --time-zone UTC-05:00 "},
