@@ -189,6 +189,7 @@ The `Status:` line says `fixed`, `open` with what remains, `limit` for a wait or
 - [One fault catalogue, and the faults that the checks missed](fault-catalogue.md)
 - [Checks of racks, copies on the disks, and invariants](copy-audit.md)
 - [An independent check of the promises](promise-check.md)
+- [The checks of release 0.6.1](checks-of-0.6.1.md)
 - [The caveats of the manual](caveats.md)
 - [What the manual leaves out](manual-for-users.md)
 - [Late and repeated messages between servers](late-messages.md)

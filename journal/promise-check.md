@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside, by a separate recorder or by new checks in `verify`. [The latest check](#the-last-check-of-060), of 06e99949, found no lost write and no wrong read. Its four bugs in the gateway's refusals are fixed. [An earlier one](#the-check-of-060-under-overload) found two wrong answers after a schema change, which are fixed.
+**Result.** Each release is checked from outside, by a separate recorder or by new checks in `verify`. [The latest check](#the-last-check-of-061), of 070ab62f, found no lost write and no wrong read, and one wrong refusal, which is open. [An earlier one](#the-check-of-060-under-overload) found two wrong answers after a schema change, which are fixed.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](fault-catalogue.md#the-tests-of-each-promise), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -700,6 +700,45 @@ Under this mixed overload a gateway serves few reads, because writes have priori
 ### Not covered
 
 Python, Java and Node clients, and proxies, under overload; most of the SQL changes by reading; TLS with clock or disk faults; real power losses, data beyond memory and real machines.
+
+## The last check of 0.6.1
+
+A model that wrote none of the code checked **070ab62f**. No record had a lost write or a stale read. It found one wrong refusal, [B3210](bug-B3210-frozen-owner-refuses-new-family.md).
+
+### Method
+
+Unchanged binaries ran as separate processes on six shared cores, mostly for 40 to 100 s. Earlier testers' recorders checked each row for linearizability or against a model, while regions moved, split and merged. The checker for Python is new. All four falsified runs failed: stale reads, lost writes, skipped rows and repeated additions. One check was relaxed: a follower or `replicate` may exit at its start if no server runs, as the client documents.
+
+| Faults | Operations | Verdict | Undecided rows |
+| --- | --- | --- | --- |
+| Kills, pauses, cuts, delays, racks, overlapping failovers; five runs, one with TLS | 1,849,223 on rows | Pass | 0 |
+| Partitions of about a minute; no coordinator majority | 393,961 on rows | Pass | 0 |
+| Overload, throttling | 179,386 on rows | Pass | 0 |
+| Bursts, overload, kills | 812,713 on rows | No violation | **170** timed out |
+| Mixed releases with replaced disks; rolling upgrades from 0.6.0 and 0.5.0; a rollback to 0.6.0 | 661,260 on rows | Pass | 0 |
+| Node faults beside backups, restores and a second site; three runs | 8 million row reads | Pass | 162 reads skipped |
+| Gateway and server faults; Go and Java through HAProxy; Python directly | 1.6 million writes; 14,332 calls | Pass | 0 |
+| The same, with change streams | 601,776 changes | Pass | 0 |
+| Kills, pauses and cuts under SQL | 5,965 queries | Pass | 0 |
+| 24 simulated power losses | 11,299 rows | Pass | 0 |
+| Corrupt, full and failed disks | 62,700 | Pass | 0 |
+| Clock steps of a minority | 78,313 gets | Pass | 0 |
+| Coordinator faults | 60 s of administration | Pass | |
+| A frozen clock | 14 kinds of request | B3210 | 0 |
+
+The longest probed outage was 10.6 s. With `--confirm-reads=false`, the frozen server gave stale reads, as documented.
+
+### Promises checked
+
+P1 to P5 of the [guarantees](../docs/guarantees.md), except the count of copies; unknown outcomes; request ids and Bigtable resends; versions, expiry, range deletions and ingestion; aggregates and SQL reads; feeds; snapshots, backups and a second site; upgrades without failed requests. New in this release: no stale read after a frozen clock, and the refusal of a Bigtable write that a server timestamp would hide.
+
+### Not covered
+
+Speed, memory budgets, over six servers, real machines and power losses; rights, certificates, erasure and deletion protection; import and export; SQL's agreement with PostgreSQL; Node, `cbt`, HBase and chained proxies; S3, pruning and promotion; missing mounts, older disks of all coordinators, slow coordinator disks, and clock steps of a majority.
+
+### Promises that are weaker than those of 0.6.0
+
+Each read takes a further round trip. The 30 s need coordinator syncs within 0.75 s, and except servers on other disks and an overload of over 200 servers. A resend must come within 10 minutes. The memory budget, the space of changes and the feed's cursor have the README's open bugs. Most of these state limits that 0.6.0 had too, but did not name.
 
 ## Open points of a code review
 
